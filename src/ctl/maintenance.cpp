@@ -7,6 +7,7 @@
 #include "group/bid_book.h"
 #include "group/seed_bid.h"
 #include "ledger/keys.h"
+#include "ledger/stamp.h"
 
 namespace stackbond {
 namespace {
@@ -109,10 +110,16 @@ void write_key(LedgerClient& client, const std::string& key, const std::optional
   }
 }
 
+Transaction make_stamped_deletion(const KeyValue& entry) {
+  Transaction transaction = make_replacement(entry, std::nullopt);
+  transaction.writes.push_back(make_tombstone(entry));
+  return transaction;
+}
+
 void set_drained(LedgerClient& client, const std::string& key, bool is_drained) {
   if (is_drained) return commit_drain(client, key, [] {});
   // After a conflict, this deletion or a concurrent command has applied. A repeat could undo a later drain.
-  client.commit_transactions({make_replacement(client.read_keys({key}).front(), std::nullopt)});
+  client.commit_transactions({make_stamped_deletion(client.read_keys({key}).front())});
 }
 
 }  // namespace
@@ -172,7 +179,11 @@ void set_gateway_drained(LedgerClient& client, GatewayId gateway_id, bool is_dra
 
 void remove_gateway(LedgerClient& client, GatewayId gateway_id) {
   set_gateway_drained(client, gateway_id, false);
-  write_key(client, make_gateway_key(gateway_id), std::nullopt);
+  for (KeyValue entry = client.read_keys({make_gateway_key(gateway_id)}).front(); entry.revision != 0;) {
+    const TransactionResult result = client.commit_transactions({make_stamped_deletion(entry)}).front();
+    if (result.is_applied) return;
+    entry = result.current.front();
+  }
 }
 
 void set_rebalance(LedgerClient& client, const std::optional<ledger::RebalanceRecord>& record) {

@@ -33,7 +33,6 @@ class FencedRecords {
     cached.set_bundle_id(fence.bundle_id());
     cached.set_record(fence.record());
     cached.set_revision(fence.revision());
-    cached.set_is_from_fence(true);
   }
 
   std::map<BundleId, management::CachedRecord> records_;

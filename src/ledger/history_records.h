@@ -26,6 +26,10 @@ inline constexpr std::string_view pool_subject = "+pools";
 inline constexpr std::string_view restore_subject = "+restores";
 inline constexpr std::string_view retention_subject = "+retention";
 inline constexpr std::string_view outage_policy_subject = "+outage_policy";
+// Followed by a date. Each holds a UsageSnapshot.
+inline constexpr std::string_view usage_snapshot_prefix = "/stackbond/v1/history/usage_snapshots/";
+// Followed by "DATE/INDEX". Each holds a UsageChunk.
+inline constexpr std::string_view usage_chunk_prefix = "/stackbond/v1/history/usage/";
 // Holds a HistoryRetention.
 inline constexpr std::string_view history_retention_key = "/stackbond/v1/history/retention";
 

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "ledger/records.pb.h"
+#include "ledger/stamp.h"
 
 namespace stackbond {
 
@@ -14,6 +15,9 @@ namespace stackbond {
 // stackbondctl creates the key, and the subscriber's gateway deletes it at the end of the binding's quarantine.
 inline constexpr std::string_view address_prefix = "/stackbond/v1/provisioning/addresses/";
 inline constexpr std::string_view route_prefix = "/stackbond/v1/provisioning/routes/";
+
+// Followed by a name. Each holds a subscriber's identifier in decimal.
+inline constexpr std::string_view name_prefix = "/stackbond/v1/provisioning/names/";
 
 inline bool is_routed_prefix(const std::string& binding) { return binding.find('/') != std::string::npos; }
 
@@ -45,6 +49,25 @@ inline void end_sessions(ledger::BundleRecord& record) {
   fence_owner(record);
   record.clear_session();
   record.clear_pending_sessions();
+}
+
+// Call it when the site first uses the next_public_key.
+inline void complete_rotation(ledger::BundleRecord& record) {
+  record.set_public_key(record.next_public_key());
+  record.clear_next_public_key();
+  record.clear_pending_sessions();
+  for (const Setting setting : {Setting::public_key, Setting::next_public_key})
+    stamp_completion(record, setting, Setting::next_public_key);
+}
+
+// Call it when a site with `public_key` uses the token.
+inline void complete_enrolment(ledger::BundleRecord& record, const std::string& public_key) {
+  record.set_public_key(public_key);
+  record.clear_next_public_key();
+  record.mutable_enrolment()->set_is_used(true);
+  end_sessions(record);
+  for (const Setting setting : {Setting::public_key, Setting::next_public_key, Setting::enrolment})
+    stamp_completion(record, setting, Setting::enrolment);
 }
 
 // Returns whether `request_id` is that of an earlier session, so that its request is a replay.

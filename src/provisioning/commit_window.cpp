@@ -10,10 +10,6 @@
 namespace stackbond {
 namespace {
 
-// Both are followed by the start time. The value of a closed window is its end time. The times are decimal.
-constexpr std::string_view open_window_prefix = "/stackbond/v1/provisioning/open_windows/";
-constexpr std::string_view closed_window_prefix = "/stackbond/v1/provisioning/closed_windows/";
-
 std::string make_window_key(std::string_view prefix, WallTime start_time) {
   return fmt::format("{}{}", prefix, to_stored_time(start_time));
 }

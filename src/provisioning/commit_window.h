@@ -9,6 +9,10 @@
 
 namespace stackbond {
 
+// Both are followed by the start time. The value of a closed window is its end time. The times are decimal.
+inline constexpr std::string_view open_window_prefix = "/stackbond/v1/provisioning/open_windows/";
+inline constexpr std::string_view closed_window_prefix = "/stackbond/v1/provisioning/closed_windows/";
+
 // Like commit_audited_transactions(), for transactions whose binding events have the time `start_time`.
 std::vector<TransactionResult> commit_in_window(LedgerClient& client, std::vector<Transaction> transactions,
                                                 WallTime start_time);

@@ -15,7 +15,7 @@
 #include "provisioning/import_lock.h"
 #include "provisioning/provisioning_keys.h"
 #include "provisioning/record_editor.h"
-#include "provisioning/record_origin.h"
+#include "provisioning/subscriber_stamps.h"
 
 // Each operation reads the current state and commits conditionally on it. After a conflict it reads again, unless its
 // audit record shows that only the response to an earlier transmission was lost.
@@ -212,7 +212,6 @@ std::optional<AddressAllocator> plan_records(LedgerClient& client, std::vector<T
   for (Task& task : tasks) {
     if (allocator) run_step(task, [&] { task.make_editor().apply_other_bindings(*allocator); });
     task.pool_condition = task.new_bindings.empty() ? std::nullopt : std::optional(allocator->make_pool_condition());
-    if (task.changes_record()) clear_outdated_origins(task.result->record);
   }
   errors.throw_if_any<std::runtime_error>();
   return allocator;
@@ -251,6 +250,10 @@ std::optional<Transaction> make_transaction(const Task& task, const Transaction:
 void commit_chunk(LedgerClient& client, std::span<Task> tasks, const Transaction::Condition& route_lock,
                   ImportLock& import_lock, ChangeResult& result, std::vector<Task>& remaining) {
   import_lock.renew_lock();
+  if (std::ranges::any_of(tasks, &Task::changes_record)) {
+    const ledger::Stamp setting_stamp = read_next_stamp(client);
+    for (Task& task : tasks) stamp_changes(task.stored.subscriber.record, task.result->record, setting_stamp);
+  }
   const ChangeStamp stamp = client.create_stamp();
   std::vector<Transaction> transactions;
   std::vector<Task*> attempted;
@@ -392,6 +395,7 @@ Subscriber remove_subscriber(LedgerClient& client, const std::string& name) {
   if (revision == 0) throw std::runtime_error(fmt::format("no subscriber is named {}", name));
   ledger::BundleRecord& record = subscriber.record;
   for (ledger::BundleRecord previous = record; mark_removed(record); previous = record) {
+    stamp_changes(previous, record, read_next_stamp(client));
     Transaction transaction;
     add_write(transaction, make_bundle_key(subscriber.id), revision, record.SerializeAsString());
     transaction.writes.push_back(make_notice(subscriber.id, record));
@@ -412,9 +416,10 @@ void remove_server(LedgerClient& client, const std::string& name) {
     const auto member = parse_ledger_record<ledger::MemberRecord>(entry);
     if (member.name() != name) continue;
     if (member.is_evicted()) {
+      const std::string drain_key = make_drain_key(ServerId(parse_key_id(entry.key).value_or(0)));
       const Transaction deletion{
           {{entry.key, entry.revision}},
-          {{entry.key, std::nullopt}, {make_drain_key(ServerId(parse_key_id(entry.key).value_or(0))), std::nullopt}}};
+          {{entry.key, std::nullopt}, make_tombstone(entry), {drain_key, std::nullopt}, make_tombstone({drain_key})}};
       const TransactionResult result = client.commit_transactions({deletion}).front();
       if (result.is_applied || result.current.front().revision == 0) return;
     }

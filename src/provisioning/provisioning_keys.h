@@ -22,8 +22,6 @@ inline constexpr std::string_view import_lock_key = "/stackbond/v1/provisioning/
 inline constexpr std::string_view pool_removal_key = "/stackbond/v1/provisioning/pool_removal";
 // Holds AllocationCursors. Without it, the next binding reads all others.
 inline constexpr std::string_view allocation_cursors_key = "/stackbond/v1/provisioning/cursors";
-// Followed by a name. Each holds a subscriber's identifier in decimal.
-inline constexpr std::string_view name_prefix = "/stackbond/v1/provisioning/names/";
 
 inline std::string make_name_key(const std::string& name) { return std::string(name_prefix) + name; }
 

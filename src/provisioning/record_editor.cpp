@@ -160,9 +160,9 @@ std::vector<std::string> list_held_prefixes(const ledger::BundleRecord& record) 
   return prefixes;
 }
 
-// A record that an earlier release has marked as removed still has its address.
+// A removed record can have bindings if an earlier release has written it, or a restore has merged it.
 bool mark_removed(ledger::BundleRecord& record) {
-  if (record.is_removed() && record.ipv4_address() == 0) return false;
+  if (record.is_removed() && record.ipv4_address() == 0 && record.routed_prefixes().empty()) return false;
   record.set_is_removed(true);
   fence_owner(record);
   if (record.ipv4_address() != 0) record.add_quarantined_bindings(format_address(record.ipv4_address()));

@@ -13,8 +13,6 @@ namespace {
 
 using provisioning::UsageTotals;
 
-// Followed by a date. Each holds a UsageSnapshot.
-constexpr std::string_view snapshot_prefix = "/stackbond/v1/history/usage_snapshots/";
 // Consecutive subscriber identifiers in one UsageChunk.
 constexpr uint32_t usage_chunk_size = 1024;
 constexpr std::chrono::days daily_snapshot_retention{62};
@@ -22,7 +20,7 @@ constexpr std::chrono::minutes max_snapshot_delay{5};
 constexpr std::chrono::seconds max_clock_error{10};
 
 std::string make_chunk_prefix(absl::CivilDay date) {
-  return fmt::format("/stackbond/v1/history/usage/{}/", absl::FormatCivilTime(date));
+  return fmt::format("{}{}/", usage_chunk_prefix, absl::FormatCivilTime(date));
 }
 
 absl::CivilDay to_local_date(WallTime time) {
@@ -40,8 +38,8 @@ UsageTotals combine_usage(const UsageTotals& first, const UsageTotals& second, c
 
 std::map<absl::CivilDay, KeyValue> list_snapshots(LedgerClient& client) {
   std::map<absl::CivilDay, KeyValue> entries;
-  for (const KeyValue& entry : client.read_prefix(std::string(snapshot_prefix)))
-    entries[parse_date(entry.key.substr(snapshot_prefix.size()))] = entry;
+  for (const KeyValue& entry : client.read_prefix(std::string(usage_snapshot_prefix)))
+    entries[parse_date(entry.key.substr(usage_snapshot_prefix.size()))] = entry;
   return entries;
 }
 
@@ -77,6 +75,34 @@ void create_missing_chunks(LedgerClient& client, absl::CivilDay date, const Usag
     if (revisions[key] >= start_revision) continue;
     client.commit_transactions({make_replacement({.key = key, .revision = revisions[key]}, chunk.SerializeAsString())});
   }
+}
+
+// Returns the chunks of the snapshot `entry` as one serialized UsageChunk, or nothing if `entry` has changed since.
+std::optional<std::string> read_chunks(LedgerClient& client, absl::CivilDay date, const KeyValue& entry) {
+  std::string content;
+  // Protocol Buffers merge concatenated messages.
+  for (const KeyValue& chunk : client.read_prefix(make_chunk_prefix(date))) content += chunk.value;
+  if (client.read_keys({entry.key}).front().revision != entry.revision) return std::nullopt;
+  return content;
+}
+
+// Does nothing once the snapshot's key has another revision than in `condition`.
+void delete_chunks(LedgerClient& client, absl::CivilDay date, const Transaction::Condition& condition) {
+  std::vector<Transaction> deletions;
+  for (const KeyValue& chunk : client.read_prefix(make_chunk_prefix(date)))
+    deletions.emplace_back(make_replacement(chunk, std::nullopt)).conditions.push_back(condition);
+  client.commit_transactions(deletions);
+}
+
+KeyValue find_complete_snapshot(LedgerClient& client, absl::CivilDay date) {
+  std::map<absl::CivilDay, KeyValue> entries = list_snapshots(client);
+  std::erase_if(entries, [](const auto& entry) { return !is_complete_snapshot(entry.second); });
+  const auto next = entries.lower_bound(date);
+  if (next != entries.end() && next->first == date) return next->second;
+  throw std::runtime_error(fmt::format("the ledger has no usage snapshot of {}; previous: {}, next: {}",
+                                       absl::FormatCivilTime(date),
+                                       next != entries.begin() ? absl::FormatCivilTime(std::prev(next)->first) : "none",
+                                       next != entries.end() ? absl::FormatCivilTime(next->first) : "none"));
 }
 
 }  // namespace
@@ -119,7 +145,7 @@ absl::CivilDay parse_date(const std::string& text) {
 bool store_usage_snapshot(LedgerClient& client, const std::function<UsageMap()>& read_totals, const GroupClock& clock) {
   const WallTime local_time = client.create_stamp().time;
   const absl::CivilDay date = to_local_date(local_time);
-  const std::string key = std::string(snapshot_prefix) + absl::FormatCivilTime(date);
+  const std::string key = std::string(usage_snapshot_prefix) + absl::FormatCivilTime(date);
   provisioning::UsageSnapshot snapshot;
   snapshot.set_scheduled_time(absl::ToUnixMicros(absl::FromCivil(date, absl::LocalTimeZone())));
   snapshot.set_earliest_start_time(to_stored_time(local_time + clock.min_offset));
@@ -138,17 +164,20 @@ bool store_usage_snapshot(LedgerClient& client, const std::function<UsageMap()>&
   return true;
 }
 
-UsageMap read_usage_snapshot(LedgerClient& client, absl::CivilDay date, std::vector<std::string>& warnings) {
-  std::map<absl::CivilDay, KeyValue> entries = list_snapshots(client);
-  std::erase_if(entries, [](const auto& entry) { return !is_complete_snapshot(entry.second); });
-  const auto next = entries.lower_bound(date);
-  if (next == entries.end() || next->first != date) {
-    throw std::runtime_error(
-        fmt::format("the ledger has no usage snapshot of {}; previous: {}, next: {}", absl::FormatCivilTime(date),
-                    next != entries.begin() ? absl::FormatCivilTime(std::prev(next)->first) : "none",
-                    next != entries.end() ? absl::FormatCivilTime(next->first) : "none"));
+UsageMap read_usage_snapshot(LedgerClient& client, UsageArchive& archive, absl::CivilDay date,
+                             std::vector<std::string>& warnings) {
+  provisioning::UsageSnapshot snapshot;
+  std::optional<std::string> content;
+  while (!content) {
+    const KeyValue entry = find_complete_snapshot(client, date);
+    snapshot = parse_ledger_record<provisioning::UsageSnapshot>(entry);
+    content = snapshot.file_name().empty() ? read_chunks(client, date, entry) : archive.read_file(snapshot.file_name());
+    if (!content && !snapshot.file_name().empty()) {
+      throw std::runtime_error(
+          fmt::format("no ledger member that answers has the usage snapshot {} (see `stackbondctl ledger status`)",
+                      snapshot.file_name()));
+    }
   }
-  const auto snapshot = parse_ledger_record<provisioning::UsageSnapshot>(next->second);
   if (to_wall_time(snapshot.time()) > to_wall_time(snapshot.scheduled_time()) + max_snapshot_delay) {
     warnings.push_back(fmt::format("the usage snapshot of {} was taken late, at {}", absl::FormatCivilTime(date),
                                    format_wall_time(to_wall_time(snapshot.time()))));
@@ -158,12 +187,29 @@ UsageMap read_usage_snapshot(LedgerClient& client, absl::CivilDay date, std::vec
                                    absl::FormatCivilTime(date),
                                    format_wall_time(to_wall_time(snapshot.earliest_start_time()))));
   }
+  const auto chunk = parse_ledger_record<provisioning::UsageChunk>({make_chunk_prefix(date), std::move(*content)});
   UsageMap totals;
-  for (const KeyValue& entry : client.read_prefix(make_chunk_prefix(date))) {
-    const auto chunk = parse_ledger_record<provisioning::UsageChunk>(entry);
-    for (const auto& [id, usage] : chunk.totals()) totals[BundleId{id}] = usage;
-  }
+  for (const auto& [id, usage] : chunk.totals()) totals[BundleId{id}] = usage;
   return totals;
+}
+
+void archive_usage_snapshots(LedgerClient& client, UsageArchive& archive) {
+  for (auto [date, entry] : list_snapshots(client)) {
+    auto snapshot = parse_ledger_record<provisioning::UsageSnapshot>(entry);
+    if (snapshot.time() == 0) continue;
+    if (snapshot.file_name().empty()) {
+      const std::optional<std::string> content = read_chunks(client, date, entry);
+      if (!content) continue;
+      snapshot.set_file_name(make_usage_file_name(absl::FormatCivilTime(date), *content));
+      if (!archive.store_file(snapshot.file_name(), *content)) return;
+      const TransactionResult result =
+          client.commit_transactions({make_replacement(entry, snapshot.SerializeAsString())}).front();
+      if (!result.is_applied) continue;
+      entry.revision = result.revision;
+    }
+    // An interrupted call may have left some.
+    delete_chunks(client, date, {entry.key, entry.revision});
+  }
 }
 
 size_t prune_usage_snapshots(LedgerClient& client, WallTime horizon, WallTime now) {

@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 
+#include "backup/usage_archive.h"
 #include "provisioning/group_clock.h"
 #include "provisioning/ledger_client.h"
 
@@ -33,7 +34,11 @@ bool store_usage_snapshot(LedgerClient& client, const std::function<UsageMap()>&
                           const GroupClock& clock = {});
 
 // Throws std::runtime_error if `date` has no snapshot. Adds to `warnings` if it was taken late.
-UsageMap read_usage_snapshot(LedgerClient& client, absl::CivilDay date, std::vector<std::string>& warnings);
+UsageMap read_usage_snapshot(LedgerClient& client, UsageArchive& archive, absl::CivilDay date,
+                             std::vector<std::string>& warnings);
+
+// Moves the totals of each complete snapshot from the ledger to `archive`, as far as that stores them.
+void archive_usage_snapshots(LedgerClient& client, UsageArchive& archive);
 
 // Deletes the snapshots that are older than 62 days, except the first of each month from `horizon` on. Returns their
 // number.

@@ -1,2 +1,1 @@
-stackbond_add_proto_library(backup_proto restore/backup.proto)
-stackbond_add_library(restore . stackbond_provisioning stackbond_supervisor stackbond_backup_proto)
+stackbond_add_library(restore . stackbond_provisioning stackbond_supervisor)

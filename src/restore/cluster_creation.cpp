@@ -4,13 +4,16 @@
 
 #include <thread>
 
-#include "ledger/etcd/etcd_store.h"
 #include "ledger/etcd/member_ports.h"
-#include "ledger/keys.h"
-#include "provisioning/ledger_client.h"
 #include "supervisor/start_decision.h"
 
 namespace stackbond {
+namespace {
+
+// etcd indexes every key before it answers, and reports no progress. It reads about ten times as much on an idle host.
+constexpr uint64_t min_opened_bytes_per_second = 2 << 20;
+
+}  // namespace
 
 ClusterCreation::ClusterCreation(const EtcdOptions& options, Duration timeout)
     : options_(options), timeout_(timeout), client_(options) {
@@ -23,7 +26,8 @@ ClusterCreation::ClusterCreation(const EtcdOptions& options, Duration timeout)
 }
 
 bool ClusterCreation::poll_quorum() {
-  for (const TimePoint deadline = read_monotonic_clock() + timeout_; !client_.has_quorum(); wait_for_members({})) {
+  for (const TimePoint deadline = read_monotonic_clock() + get_start_timeout(); !client_.has_quorum();
+       wait_for_members({})) {
     if (!has_running_majority() || read_monotonic_clock() >= deadline) return false;
     std::this_thread::sleep_for(50ms);
   }
@@ -56,6 +60,7 @@ bool ClusterCreation::has_waiting_client() {
 }
 
 void ClusterCreation::stage_cluster(supervisor::Phase phase) {
+  is_resumed_ = false;
   // The clock orders this cluster after one that only a detached disk remembers.
   const auto time_ms = static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1ms);
   request_.mutable_cluster()->set_generation(std::max(time_ms, get_highest_generation() + 1));
@@ -71,6 +76,33 @@ void ClusterCreation::stage_cluster(supervisor::Phase phase) {
     return has_requested_cluster(status) &&
            staging_client.has_quorum_at(get_member_address(endpoint, supervisor::Port::staging));
   });
+}
+
+bool ClusterCreation::resume_cluster() {
+  const uint64_t generation = get_highest_generation();
+  const auto has_staged_cluster = [&](const auto& entry) {
+    const supervisor::Cluster& cluster = entry.second.disk().cluster();
+    return cluster.generation() == generation && cluster.phase() == supervisor::RESTORING;
+  };
+  if (!std::ranges::all_of(statuses_, has_staged_cluster)) return false;
+  supervisor::MemberClient staging_client(get_staging_options());
+  try {
+    wait_for_members([&](const std::string& endpoint, const supervisor::Status& /*status*/) {
+      return staging_client.has_quorum_at(get_member_address(endpoint, supervisor::Port::staging));
+    });
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+  request_.mutable_cluster()->set_generation(generation);
+  request_.mutable_cluster()->set_phase(supervisor::RESTORING);
+  is_resumed_ = true;
+  return true;
+}
+
+Duration ClusterCreation::get_start_timeout() const {
+  uint64_t size = 0;
+  for (const auto& [endpoint, status] : statuses_) size = std::max(size, status.database_size());
+  return timeout_ + std::chrono::seconds(size / min_opened_bytes_per_second);
 }
 
 uint64_t ClusterCreation::get_highest_generation() const {
@@ -91,27 +123,6 @@ EtcdOptions ClusterCreation::get_staging_options() const {
   return options;
 }
 
-void ClusterCreation::store_contents(const LedgerContents& contents) {
-  EtcdStore store(get_staging_options());
-  LedgerClient client(store, timeout_);
-  std::vector<Transaction> transactions;
-  // Several keys share a transaction and its condition, which costs etcd as much as a write.
-  constexpr size_t max_write_count = 32;
-  constexpr size_t max_shared_value_size = 1024;
-  for (const auto& [key, value] : contents) {
-    if (transactions.empty() || transactions.back().writes.size() == max_write_count ||
-        value.size() > max_shared_value_size)
-      transactions.push_back({{{key, 0}}});
-    transactions.back().writes.push_back({key, value});
-  }
-  const std::vector<TransactionResult> results = client.commit_transactions(transactions);
-  for (size_t index = 0; index < results.size(); ++index) {
-    // After a lost response, the repeat finds the first attempt's write.
-    if (!results[index].is_applied && results[index].current.front().value != transactions[index].writes.front().value)
-      throw std::runtime_error("the new cluster holds other keys than were written to it");
-  }
-}
-
 void ClusterCreation::open_cluster() {
   request_.mutable_cluster()->set_phase(supervisor::OPEN);
   wait_for_members([&](const std::string& /*endpoint*/, const supervisor::Status& status) {
@@ -125,9 +136,14 @@ void ClusterCreation::wait_for_quorum() {
 }
 
 void ClusterCreation::wait_for_members(const MemberCondition& is_ready) {
-  const TimePoint deadline = read_monotonic_clock() + timeout_;
+  TimePoint progress_time = read_monotonic_clock();
   while (true) {
-    statuses_ = client_.call_supervisors(request_, 1s);
+    const auto previous_statuses = std::exchange(statuses_, client_.call_supervisors(request_, 1s));
+    for (const auto& [endpoint, status] : statuses_) {
+      if (previous_statuses.contains(endpoint) && status.warning().empty() &&
+          status.saved_key_count() != previous_statuses.at(endpoint).saved_key_count())
+        progress_time = read_monotonic_clock();
+    }
     std::vector<std::string> causes;
     for (const std::string& endpoint : options_.endpoints) {
       const auto entry = statuses_.find(endpoint);
@@ -140,8 +156,9 @@ void ClusterCreation::wait_for_members(const MemberCondition& is_ready) {
       }
     }
     if (causes.empty()) return;
-    if (read_monotonic_clock() >= deadline) {
-      throw std::runtime_error(fmt::format("every member of the ledger must run; after {} s, {}", to_seconds(timeout_),
+    const Duration timeout = is_ready ? get_start_timeout() : timeout_;
+    if (read_monotonic_clock() >= progress_time + timeout) {
+      throw std::runtime_error(fmt::format("every member of the ledger must run; after {} s, {}", to_seconds(timeout),
                                            fmt::join(causes, ", ")));
     }
     std::this_thread::sleep_for(50ms);

@@ -2,18 +2,17 @@
 
 #include <fmt/ranges.h>
 
-#include <span>
-
 #include "ledger/keys.h"
 #include "provisioning/ledger_client.h"
-#include "restore/lineage.h"
 
 namespace stackbond {
 namespace {
 
+using RequestSender = std::function<management::Response(const management::Request&)>;
+
 // Adds to a server's `records` the accounts of the bundles that it owns.
-void read_owner_accounts(const std::function<management::Response(const management::Request&)>& send_request,
-                         std::span<management::CachedRecord> records) {
+void read_owner_accounts(const RequestSender& send_request,
+                         google::protobuf::RepeatedPtrField<management::CachedRecord>& records) {
   if (records.empty()) return;
   std::map<uint32_t, management::CachedRecord*> records_by_id;
   management::Request request;
@@ -32,39 +31,27 @@ void read_owner_accounts(const std::function<management::Response(const manageme
   }
 }
 
-void assign_generation(const management::CachedSettings& settings, std::span<management::CachedRecord> records) {
-  if (!settings.has_lineage()) return;
-  const uint64_t generation = parse_lineage(settings.lineage()).generation();
-  for (management::CachedRecord& cached : records) cached.set_generation(generation);
+void read_pages(const RequestSender& send_request, uint32_t first_bundle_id,
+                const std::function<void(management::Response&)>& handle_page) {
+  management::Request request;
+  do {
+    request.mutable_record_request()->set_first_bundle_id(first_bundle_id);
+    management::Response response = send_request(request);
+    first_bundle_id = response.record_page().next_bundle_id();
+    handle_page(response);
+  } while (first_bundle_id != 0);
 }
 
 class Survey {
  public:
-  Survey(const SurveyOptions& options, uint32_t first_bundle_id)
-      : options_(options), first_bundle_id_(first_bundle_id) {
+  // Reads the records from `first_bundle_id` on.
+  Survey(const SurveyOptions& options, uint32_t first_bundle_id, CopySet& copies)
+      : options_(options), first_bundle_id_(first_bundle_id), copies_(copies) {
     for (const SocketAddress& address : options.extra_addresses) add_address(address.to_string(), true);
+    for (const GroupCopy& copy : copies.groups) add_processes(copy);
   }
 
-  // A process that is not `is_required` may have been decommissioned, so its silence need not be an error.
-  void add_address(const std::string& text, bool is_required) {
-    const std::optional<SocketAddress> address = SocketAddress::parse(text);
-    if (!address) return;
-    const auto [entry, is_new] = processes_.try_emplace(*address);
-    entry->second.is_required |= is_required;
-    if (is_new) pending_addresses_.push_back(*address);
-  }
-
-  // Ignores a `key` of anything but a server or a gateway.
-  void add_process_record(const std::string& key, const std::string& value) {
-    if (key.starts_with(member_prefix)) {
-      const auto member = parse_ledger_record<ledger::MemberRecord>({key, value});
-      add_address(member.control_address(), !member.is_evicted());
-    } else if (key.starts_with(gateway_prefix)) {
-      add_address(parse_ledger_record<ledger::GatewayRecord>({key, value}).trunk_address(), true);
-    }
-  }
-
-  GroupKnowledge query_processes() {
+  GroupState query_processes() {
     while (!pending_addresses_.empty()) {
       const SocketAddress address = pending_addresses_.back();
       pending_addresses_.pop_back();
@@ -75,7 +62,7 @@ class Survey {
       }
     }
     check_silent_processes();
-    return std::move(knowledge_);
+    return std::move(state_);
   }
 
  private:
@@ -84,34 +71,50 @@ class Survey {
     std::string error;
   };
 
-  void read_records(const SocketAddress& address) {
-    const auto send_request = options_.connect(address);
-    management::Request request;
-    request.mutable_record_request()->set_first_bundle_id(first_bundle_id_);
-    do {
-      const management::Response response = send_request(request);
-      if (!response.has_record_page() && (response.has_server() || response.gateway().bundle_count() > 0)) {
-        throw std::runtime_error(address.to_string() + ": its version exports no records");
-      }
-      const management::RecordPage& page = response.record_page();
-      has_empty_server_ |= response.has_server() && page.peer_addresses().empty();
-      if (response.has_gateway()) knowledge_.gateway_addresses.insert(address);
-      record_shards(address, response.gateway());
-      if (response.has_server()) knowledge_.server_addresses.insert(address);
-      if (page.has_settings() && page.next_bundle_id() == 0) knowledge_.settings.push_back(page.settings());
-      const auto first_record =
-          knowledge_.records.insert(knowledge_.records.end(), page.records().begin(), page.records().end());
-      assign_generation(page.settings(), {first_record, knowledge_.records.end()});
-      if (response.has_server()) read_owner_accounts(send_request, {first_record, knowledge_.records.end()});
-      if (options_.follows_peers) add_peers(page);
-      request.mutable_record_request()->set_first_bundle_id(page.next_bundle_id());
-    } while (request.record_request().first_bundle_id() != 0);
+  // A process that is not `is_required` may have been decommissioned, so its silence need not be an error.
+  void add_address(const std::string& text, bool is_required) {
+    const std::optional<SocketAddress> address = SocketAddress::parse(text);
+    if (!address) return;
+    const auto [entry, is_new] = processes_.try_emplace(*address);
+    entry->second.is_required |= is_required;
+    if (is_new) pending_addresses_.push_back(*address);
   }
 
-  void add_peers(const management::RecordPage& page) {
-    has_member_list_ |= !page.peer_addresses().empty() || !page.settings().process_records().empty();
+  void add_processes(const GroupCopy& copy) {
+    for (const auto& [key, entry] : copy.entries) {
+      if (key.starts_with(member_prefix)) {
+        const auto member = parse_ledger_record<ledger::MemberRecord>(entry);
+        add_address(member.control_address(), !member.is_evicted());
+      } else if (key.starts_with(gateway_prefix)) {
+        add_address(parse_ledger_record<ledger::GatewayRecord>(entry).trunk_address(), true);
+      }
+    }
+  }
+
+  void read_records(const SocketAddress& address) {
+    const RequestSender send_request = options_.connect(address);
+    std::optional<uint64_t> generation;
+    read_pages(send_request, first_bundle_id_, [&](management::Response& response) {
+      if (!generation) generation = record_process(address, response);
+      auto& records = *response.mutable_record_page()->mutable_records();
+      if (response.has_server()) read_owner_accounts(send_request, records);
+      has_records_ |= !records.empty();
+      for (const management::CachedRecord& cached : records) copies_.add_cached_record(cached, *generation);
+    });
+  }
+
+  // Returns the generation of the ledger that the process has read.
+  uint64_t record_process(const SocketAddress& address, const management::Response& response) {
+    const management::RecordPage& page = response.record_page();
+    has_empty_server_ |= response.has_server() && page.peer_addresses().empty();
+    if (response.has_gateway()) state_.gateway_addresses.insert(address);
+    if (response.has_server()) state_.server_addresses.insert(address);
+    record_shards(address, response.gateway());
     for (const std::string& peer_address : page.peer_addresses()) add_address(peer_address, true);
-    for (const auto& [key, value] : page.settings().process_records()) add_process_record(key, value);
+    if (!page.has_settings()) return 0;
+    has_member_list_ = true;
+    add_processes(copies_.groups.emplace_back(make_group_copy(page.settings())));
+    return copies_.groups.back().generation;
   }
 
   void record_shards(const SocketAddress& address, const management::GatewayStatus& gateway) {
@@ -120,13 +123,12 @@ class Survey {
       if (index != 0) thread_addresses_.insert(thread_address);
     }
     for (const management::ShardStatus& status : gateway.shards()) {
-      ledger::ShardRecord& shard = knowledge_.shards[static_cast<ShardId>(status.shard_id())];
+      ledger::ShardRecord& shard = state_.shards[static_cast<ShardId>(status.shard_id())];
       shard.set_holder_id(gateway.gateway_id());
-      // A gateway of release 0.2.0 reports no threads.
       const auto thread = threads.find(status.shard_id() % std::max<uint32_t>(threads.size(), 1));
       shard.set_trunk_address(thread != threads.end() ? thread->second : address.to_string());
+      shard.set_takeover_number(std::max(shard.takeover_number(), status.takeover_number()));
       shard.set_is_takeover_allowed(status.is_takeover_allowed());
-      // Without witnesses, which a gateway of 15c68c6 does not report, no other gateway can end the holder's lease.
       *shard.mutable_witness_ids() = status.witness_ids();
       shard.clear_earlier_leases();
       // A successor waits for the standby's vote too. A named standby would delay the holder's own restart.
@@ -139,16 +141,16 @@ class Survey {
 
   void check_silent_processes() {
     std::vector<std::string> errors;
-    knowledge_.is_complete = !knowledge_.records.empty() && !knowledge_.server_addresses.empty() && !has_empty_server_;
-    knowledge_.are_all_servers_stopped = knowledge_.server_addresses.empty();
+    state_.is_complete = has_records_ && !state_.server_addresses.empty() && !has_empty_server_;
+    state_.are_all_servers_stopped = state_.server_addresses.empty();
     for (const auto& [address, process] : processes_) {
       if (process.error.empty()) continue;
       const bool is_stopped = options_.stopped_hosts.contains(address.address);
-      if (is_stopped) knowledge_.stopped_addresses.insert(address);
-      knowledge_.are_all_servers_stopped &= is_stopped;
+      if (is_stopped) state_.stopped_addresses.insert(address);
+      state_.are_all_servers_stopped &= is_stopped;
       // Without a newer list of the members, one that is evicted in the backup may have returned.
       if ((!process.is_required && has_member_list_) || thread_addresses_.contains(address.to_string())) continue;
-      knowledge_.is_complete = false;
+      state_.is_complete = false;
       if (!is_stopped) errors.push_back(process.error);
     }
     if (errors.empty()) return;
@@ -160,29 +162,40 @@ class Survey {
 
   const SurveyOptions& options_;
   uint32_t first_bundle_id_;
+  CopySet& copies_;
   std::map<SocketAddress, Process> processes_;
   std::vector<SocketAddress> pending_addresses_;
   // The further threads of the gateways that have answered. Servers name them as peers, but they take no query.
   std::set<std::string> thread_addresses_;
-  GroupKnowledge knowledge_;
+  GroupState state_;
+  bool has_records_ = false;
   bool has_empty_server_ = false;
   bool has_member_list_ = false;
 };
 
-GroupKnowledge run_survey(const LedgerContents& backup, const SurveyOptions& options, uint32_t first_bundle_id) {
-  Survey survey(options, first_bundle_id);
-  for (const auto& [key, value] : backup) survey.add_process_record(key, value);
-  return survey.query_processes();
-}
-
 }  // namespace
 
-GroupKnowledge survey_group(const LedgerContents& backup, const SurveyOptions& options) {
-  return run_survey(backup, options, 0);
+GroupState survey_group(const SurveyOptions& options, CopySet& copies) {
+  return Survey(options, 0, copies).query_processes();
 }
 
-void check_group_reachable(const LedgerContents& backup, const SurveyOptions& options) {
-  run_survey(backup, options, UINT32_MAX);
+void check_group_reachable(const std::vector<GroupCopy>& copies, const SurveyOptions& options) {
+  CopySet unused_copies{.groups = copies};
+  Survey(options, UINT32_MAX, unused_copies).query_processes();
+}
+
+void survey_accounts(const std::set<SocketAddress>& addresses, const SurveyOptions& options, AccountMerge& accounts) {
+  for (const SocketAddress& address : addresses) {
+    try {
+      read_pages(options.connect(address), 0, [&](const management::Response& response) {
+        for (const management::CachedRecord& cached : response.record_page().records())
+          accounts.add_cached_account(cached);
+      });
+    } catch (const std::runtime_error&) {
+      // The survey has its earlier counters. If it still runs, it stores the later ones itself.
+      continue;
+    }
+  }
 }
 
 }  // namespace stackbond

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/address.h"
-#include "restore/reconciliation.h"
+#include "restore/merge_copies.h"
 
 namespace stackbond {
 
@@ -15,14 +15,14 @@ struct SurveyOptions {
   std::set<IpAddress> stopped_hosts;
   // Returns a function that sends requests to one process. Both throw std::runtime_error.
   std::function<std::function<management::Response(const management::Request&)>(const SocketAddress&)> connect;
-  // Whether to ask the processes that the answers name, too.
-  bool follows_peers = true;
 };
 
-// Reads the records of every server and gateway that `backup` or one of those processes knows. Throws
+// Adds to `copies` those of every server and gateway that one of `copies` or of those processes knows. Throws
 // std::runtime_error if one does not answer and is not among the stopped hosts.
-GroupKnowledge survey_group(const LedgerContents& backup, const SurveyOptions& options);
+GroupState survey_group(const SurveyOptions& options, CopySet& copies);
 // Throws as survey_group() does, but reads no records.
-void check_group_reachable(const LedgerContents& backup, const SurveyOptions& options);
+void check_group_reachable(const std::vector<GroupCopy>& copies, const SurveyOptions& options);
+// Adds the counters of the gateways at `addresses` to `accounts`, as far as they answer.
+void survey_accounts(const std::set<SocketAddress>& addresses, const SurveyOptions& options, AccountMerge& accounts);
 
 }  // namespace stackbond

@@ -65,10 +65,7 @@ void EnrolmentService::handle_record(const Attempt& attempt, const KeyValue& ent
   const WallTime now = read_wall_clock_();
   if (const auto result = check_token(previous, attempt.responder, now)) return finish_attempt(attempt, *result);
   ledger::BundleRecord record = previous;
-  record.set_public_key(to_byte_string(attempt.responder.get_initiator_public_key()));
-  record.clear_next_public_key();
-  record.mutable_enrolment()->set_is_used(true);
-  end_sessions(record);
+  complete_enrolment(record, to_byte_string(attempt.responder.get_initiator_public_key()));
   const BundleId id = attempt.request.header.bundle_id;
   Transaction transaction{{{entry.key, entry.revision}},
                           make_history_writes(id, previous, record, {now, "site via " + options_.name})};

@@ -2,6 +2,7 @@
 
 #include "base/timing.h"
 #include "ledger/session_secret.h"
+#include "ledger/subscriber_record.h"
 
 namespace stackbond {
 namespace {
@@ -15,9 +16,7 @@ constexpr Duration challenge_lifetime = timing::max_channel_round_trip + 2 * tim
 
 bool Handshaker::Identity::complete_key_rotation(ledger::BundleRecord& record) const {
   if (!has_next_key(record)) return false;
-  record.set_public_key(record.next_public_key());
-  record.clear_next_public_key();
-  record.clear_pending_sessions();
+  complete_rotation(record);
   return true;
 }
 

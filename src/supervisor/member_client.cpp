@@ -5,6 +5,7 @@
 #include "ledger/etcd/channel_factory.h"
 #include "ledger/etcd/disk_witness.h"
 #include "ledger/etcd/etcd_api.pb.h"
+#include "ledger/etcd/page_range.h"
 #include "ledger/keys.h"
 
 namespace stackbond::supervisor {
@@ -118,6 +119,13 @@ std::map<std::string, Status> MemberClient::call_supervisors(const Request& requ
                                             request, timeout);
 }
 
+std::optional<Status> MemberClient::call_supervisor(const std::string& endpoint, const Request& request,
+                                                    Duration timeout) {
+  auto statuses =
+      connections_->call_members<Status>({endpoint}, Port::supervisor, etcd::supervisor_method, request, timeout);
+  return statuses.empty() ? std::nullopt : std::optional(std::move(statuses.begin()->second));
+}
+
 std::map<std::string, etcd_cluster::StatusResponse> MemberClient::query_etcd_statuses(Duration timeout) {
   return connections_->call_members<etcd_cluster::StatusResponse>(
       connections_->get_endpoints(), Port::client, "/etcdserverpb.Maintenance/Status", etcd_cluster::Empty(), timeout,
@@ -176,6 +184,17 @@ const std::string& MemberClient::find_quorum_without(const std::string& endpoint
   if (!find_quorum(others))
     throw std::runtime_error("the other members have no quorum: " + connections_->get_last_error());
   return quorum_endpoint_;
+}
+
+std::vector<std::string> MemberClient::read_values(std::string_view prefix) {
+  etcdserverpb::RangeRequest request;
+  request.set_key(std::string(prefix));
+  request.set_range_end(etcd::make_range_end(request.key()));
+  const auto response =
+      connections_->call_etcd<etcdserverpb::RangeResponse>(find_quorum_without(""), "KV/Range", request);
+  std::vector<std::string> values;
+  for (const etcdserverpb::KeyValue& entry : response.kvs()) values.push_back(entry.value());
+  return values;
 }
 
 std::string MemberClient::read_admission(const std::string& endpoint) {

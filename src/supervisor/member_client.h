@@ -28,6 +28,7 @@ class MemberClient {
   // Each asks all members at once, and returns by client endpoint the answers that arrive within `timeout`.
   std::map<std::string, Status> call_supervisors(const Request& request, Duration timeout);
   std::map<std::string, etcd_cluster::StatusResponse> query_etcd_statuses(Duration timeout);
+  std::optional<Status> call_supervisor(const std::string& endpoint, const Request& request, Duration timeout);
   // Whether the etcd at `endpoint` answers on `port`, with or without a quorum.
   [[nodiscard]] bool is_responsive(const std::string& endpoint, Port port, Duration timeout);
   // Returns etcd's hash of the keys up to `revision`, or nothing if the member does not have that revision.
@@ -46,6 +47,8 @@ class MemberClient {
 
   // These need a quorum, and throw std::runtime_error without one.
 
+  // For a `prefix` with few keys.
+  std::vector<std::string> read_values(std::string_view prefix);
   // Returns a member other than `endpoint` that has a quorum.
   const std::string& find_quorum_without(const std::string& endpoint);
   [[nodiscard]] bool has_member(const std::string& endpoint) { return find_member(endpoint).has_value(); }

@@ -8,7 +8,7 @@ that of the original router. With --control, the operator names a new key.
 import signal
 
 from fixture.restore import ALL_ROLES, connect_site, create_group, restore_ledger
-from fixture.runner import IS_CONTROL, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.system import log_message, run_command
 
 
@@ -32,4 +32,4 @@ def check_promise() -> tuple[bool, str]:
     return compare_values(expected_key, group.read_subscribers()["farm"]["public_key"])
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -6,7 +6,7 @@ newest one is restored next. With --control, it is not.
 """
 
 from fixture.restore import ALL_ROLES, create_group, restore_ledger
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.second_restore import restore_stopped_group
 
 
@@ -25,4 +25,4 @@ def check_promise() -> tuple[bool, str]:
     return new_id > used_id, format_result(f"an id above {used_id}, which mill had", new_id)
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -6,7 +6,7 @@ before the restore of the newest backup. With --control, it dials only afterward
 """
 
 from fixture.restore import ALL_ROLES, connect_site, create_group, restore_ledger
-from fixture.runner import IS_CONTROL, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.second_restore import restore_stopped_group
 from fixture.system import poll_until
 
@@ -33,4 +33,4 @@ def check_promise() -> tuple[bool, str]:
     return compare_values((expected_key, False), (group.read_subscribers()["farm"]["public_key"], has_traffic))
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

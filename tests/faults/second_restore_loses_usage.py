@@ -9,7 +9,7 @@ import time
 
 from fixture.ledger_group import CORE_ADDRESS
 from fixture.restore import ALL_ROLES, PING_PACKET_SIZE, connect_site, create_group, read_usage, restore_ledger
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.second_restore import restore_stopped_group
 from fixture.system import log_message, run_command
 
@@ -40,4 +40,4 @@ def check_promise() -> tuple[bool, str]:
     return min(usage) >= expected_bytes, format_result(f"at least {expected_bytes} bytes up and down", usage)
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

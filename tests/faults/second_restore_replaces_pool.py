@@ -6,7 +6,7 @@ restore of the newest backup. With --control, the operator adds the first.
 """
 
 from fixture.restore import ALL_ROLES, create_group, restore_ledger
-from fixture.runner import IS_CONTROL, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.second_restore import restore_stopped_group
 
 POOLS = ["100.64.0.0/16", "100.65.0.0/16", "100.66.0.0/16"]
@@ -26,4 +26,4 @@ def check_promise() -> tuple[bool, str]:
     return compare_values(POOLS, [row["ipv4_prefix"] for row in group.run_ctl("pool list")["pools"]])
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

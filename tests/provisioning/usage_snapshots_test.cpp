@@ -6,6 +6,7 @@
 #include "ledger/keys.h"
 #include "provisioning/address_pools.h"
 #include "provisioning/history.h"
+#include "tests/support/memory_archive.h"
 #include "tests/support/memory_store.h"
 
 namespace stackbond {
@@ -31,17 +32,45 @@ class UsageSnapshotTest : public testing::Test {
   // Returns the bytes of the last subscriber, or the error.
   std::string read_snapshot(const std::string& date) {
     try {
-      return std::to_string(read_usage_snapshot(client_, parse_date(date), warnings_).at(BundleId{5000}).down_bytes());
+      return std::to_string(
+          read_usage_snapshot(client_, archive_, parse_date(date), warnings_).at(BundleId{5000}).down_bytes());
     } catch (const std::exception& error) {
       return error.what();
     }
   }
 
   MemoryStore store_;
+  MemoryArchive archive_;
   LedgerClient client_{store_, [this](const auto&) { store_.run_callbacks(); }};
   absl::CivilHour local_time_{2026, 1, 1, 0};
   std::vector<std::string> warnings_;
 };
+
+TEST_F(UsageSnapshotTest, MovesTheTotalsOutOfTheLedgerOnceTheArchiveHasThem) {
+  const auto count_chunks = [&] { return client_.read_prefix(std::string(usage_chunk_prefix)).size(); };
+  store_snapshot(7);
+  archive_.has_majority = false;
+  archive_usage_snapshots(client_, archive_);
+  EXPECT_EQ(count_chunks(), 2);
+  EXPECT_EQ(read_snapshot("2026-01-01"), "7");
+  archive_.has_majority = true;
+  archive_usage_snapshots(client_, archive_);
+  EXPECT_EQ(count_chunks(), 0);
+  EXPECT_EQ(read_snapshot("2026-01-01"), "7");
+  archive_.files.clear();
+  EXPECT_THAT(read_snapshot("2026-01-01"), testing::HasSubstr("no ledger member that answers has the usage snapshot"));
+}
+
+TEST_F(UsageSnapshotTest, ReadsTheFileIfTheChunksMoveDuringTheRead) {
+  store_snapshot(7);
+  // The first wait is for the snapshots' keys, and the second for the chunks.
+  int wait_count = 0;
+  LedgerClient reader(store_, [&](const auto&) {
+    store_.run_callbacks();
+    if (++wait_count == 1) archive_usage_snapshots(client_, archive_);
+  });
+  EXPECT_EQ(read_usage_snapshot(reader, archive_, parse_date("2026-01-01"), warnings_).size(), 2);
+}
 
 TEST_F(UsageSnapshotTest, KeepsTheFirstSnapshotOfADay) {
   EXPECT_TRUE(store_snapshot(1));

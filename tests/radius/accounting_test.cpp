@@ -7,8 +7,8 @@
 #include "radius/account.h"
 #include "radius/accountant.h"
 #include "radius/corrected_clock.h"
-#include "restore/reconciliation.h"
 #include "tests/radius/radius_group.h"
+#include "tests/support/memory_restore.h"
 
 namespace stackbond::radius {
 namespace {
@@ -579,16 +579,14 @@ TEST_F(AccountingTest, KeepsTheClassThatASessionStartedWith) {
 TEST_F(AccountingTest, ReportsNoUsageTwiceAfterARestore) {
   set_session(7);
   run_seconds(5);
-  LedgerContents backup;
-  for (const KeyValue& entry : ledger.read_prefix(std::string(ledger_prefix))) backup[entry.key] = entry.value;
+  MemoryRestore restore{.ledgers = {{ledger.read_prefix(std::string(ledger_prefix))}}};
   set_session(8);
   run_seconds(5);
   down_bytes_ += 100;
   run_seconds(600);
   for (const KeyValue& entry : ledger.read_prefix(std::string(ledger_prefix)))
     store.apply_transaction(make_replacement(entry, std::nullopt));
-  for (const auto& [key, value] : reconcile_backup(backup, {}, ledger.create_stamp()).contents)
-    store.write_key(key, value);
+  restore.run_restore(1, ledger.create_stamp()).fill_store(store);
   set_session(9);
   accountant_ = start_accountant();
   run_seconds(5);

@@ -8,6 +8,7 @@
 #include "provisioning/clock_query.h"
 #include "provisioning/history.h"
 #include "provisioning/subscriber_change.h"
+#include "supervisor/member_files.h"
 
 namespace stackbond::ctl {
 namespace {
@@ -103,6 +104,8 @@ Report run_history_list(LedgerClient& client, const std::string& name, std::opti
 
 Report run_history_prune(Context& context, std::optional<uint32_t> new_day_count) {
   const size_t count = prune_history(context.ledger, new_day_count, query_group_clock(context.ledger, context));
+  supervisor::MemberFiles archive(context.ledger_options);
+  archive_usage_snapshots(context.ledger, archive);
   const uint32_t day_count = read_history_retention(context.ledger).day_count();
   return {{{"deleted", count}, {"retention_days", day_count}},
           fmt::format("deleted {} records; the retention is {} days\n", count, day_count)};

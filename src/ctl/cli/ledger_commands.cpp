@@ -1,17 +1,11 @@
 #include "ctl/cli/ledger_commands.h"
 
 #include <absl/strings/escaping.h>
-#include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
-#include "ledger/keys.h"
-#include "ledger/settings_copy.h"
 #include "monitoring/management_client.h"
-#include "restore/account_tracker.h"
 #include "restore/cluster_creation.h"
-#include "restore/group_survey.h"
-#include "restore/lineage.h"
-#include "restore/member_records.h"
+#include "restore/ledger_restore.h"
 #include "supervisor/member_client.h"
 
 namespace stackbond::ctl {
@@ -121,66 +115,33 @@ Report run_ledger_status(const GroupAccess& access) {
   return report;
 }
 
-Report run_ledger_backup(Context& context, const std::filesystem::path& path) {
-  Backup backup{.creation_time = std::chrono::floor<std::chrono::seconds>(read_wall_clock())};
-  for (KeyValue& entry : context.ledger.read_prefix(std::string(ledger_prefix))) {
-    backup.contents[entry.key] = std::move(entry.value);
-    backup.revision = std::max(backup.revision, entry.revision);
-    if (is_process_key(entry.key)) backup.process_revisions[entry.key] = entry.revision;
-  }
-  write_backup_file(path, backup);
-  return {{{"path", path.string()}, {"key_count", backup.contents.size()}},
-          fmt::format("wrote {} keys to {}\n", backup.contents.size(), path.string())};
+Report run_ledger_backup(const GroupAccess& access, const std::filesystem::path& path) {
+  BackupResult result = back_up_ledger(access.config.ledger, access.ledger_timeout, path);
+  return {{{"path", path.string()}, {"key_count", result.key_count}},
+          fmt::format("wrote {} keys to {}\n", result.key_count, path.string()),
+          std::move(result.warnings)};
 }
 
 Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arguments) {
-  SurveyOptions survey_options = make_survey_options(access, arguments);
-  Backup backup = read_backup_file(arguments.path);
-  ClusterCreation creation(access.config.ledger, access.ledger_timeout);
-  if (creation.poll_quorum()) {
-    throw std::runtime_error("the ledger has a quorum, and is newer than any backup");
-  }
-  // A silent process is found before anything is changed, but the records are read only after the last commit.
-  check_group_reachable(backup.contents, survey_options);
-  // Only two servers have each record, and a remaining member has all of them until stage_cluster() stops it.
-  const auto snapshots = read_member_snapshots(access.config.ledger, access.query_timeout, access.ledger_timeout);
-  creation.stage_cluster(supervisor::RESTORING);
-  GroupKnowledge knowledge = survey_group(backup.contents, survey_options);
-  for (const supervisor::MemberSnapshot& snapshot : snapshots) {
-    append_member_records(snapshot, knowledge.records);
-    merge_member_accounts(snapshot, backup.contents);
-  }
-  ChangeStamp stamp = create_change_stamp();
-  stamp.earliest_time = backup.creation_time;
-  stamp.actor = "restore by " + stamp.actor;
-  const ledger::LineageRecord lineage = derive_lineage(backup, knowledge, creation.get_generation());
-  Reconciliation result =
-      reconcile_backup(std::move(backup.contents), knowledge, stamp, backup.revision, backup.process_revisions);
-  result.contents[std::string(lineage_key)] = lineage.SerializeAsString();
-  // A member may have been removed since its admission. Those of the new cluster need none.
-  for (auto& [key, value] : result.contents) {
-    if (key.starts_with(supervisor::make_admission_key(""))) value = supervisor::removed_value;
-  }
-  creation.store_contents(result.contents);
-  // The gateways have gone on counting meanwhile, and they restart from these keys.
-  survey_options.extra_addresses = knowledge.gateway_addresses;
-  survey_options.follows_peers = false;
-  merge_accounts(result.accounts, survey_group({}, survey_options));
-  creation.store_contents(result.accounts);
-  AccountTracker tracker(survey_options, std::move(result.accounts), access.config.ledger, access.ledger_timeout);
-  creation.open_cluster();
-  std::ranges::move(tracker.wait_for_gateways(), std::back_inserter(result.warnings));
-  if (!knowledge.is_complete) {
-    result.warnings.emplace_back("not every server and gateway took part, so changes since the backup may be missing");
-  }
-  return {
-      {{"subscriber_count", result.subscriber_count},
-       {"recovered_count", result.recovered_count},
-       {"is_complete", knowledge.is_complete && result.has_all_counters && result.has_all_pools}},
-      fmt::format("restored {} subscribers: the backup of {:%F %T} UTC, and {} newer ones from the running servers\n",
-                  result.subscriber_count, fmt::gmtime(std::chrono::system_clock::to_time_t(backup.creation_time)),
-                  result.recovered_count),
-      std::move(result.warnings)};
+  const RestoreResult result = restore_ledger(access.config.ledger, access.ledger_timeout, arguments.path,
+                                              make_survey_options(access, arguments));
+  const backup::RestoreReport& summary = result.report;
+  const std::string backup_time = format_wall_time(result.backup_time);
+  Report report{{{"subscriber_count", summary.subscriber_count()},
+                 {"recovered_count", summary.recovered_count()},
+                 {"resumed_key_count", result.resumed_key_count},
+                 {"is_complete", summary.is_complete()},
+                 {"missing_interval", nullptr}},
+                fmt::format("restored {} subscribers: the backup of {}, and {} newer ones from the running hosts\n",
+                            summary.subscriber_count(), backup_time, summary.recovered_count()),
+                {summary.warnings().begin(), summary.warnings().end()}};
+  if (summary.is_complete()) return report;
+  const std::string restore_time = format_wall_time(result.restore_time);
+  report.json["missing_interval"] = {{"start", backup_time}, {"end", restore_time}};
+  report.warnings.push_back(fmt::format(
+      "not every server and gateway took part with its memory, so changes and usage from {} to {} may be missing",
+      backup_time, restore_time));
+  return report;
 }
 
 Report run_ledger_remove_member(const GroupAccess& access, const std::string& endpoint) {

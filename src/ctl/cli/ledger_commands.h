@@ -26,7 +26,7 @@ struct RestoreArguments {
 
 Report run_ledger_bootstrap(const GroupAccess& access);
 Report run_ledger_status(const GroupAccess& access);
-Report run_ledger_backup(Context& context, const std::filesystem::path& path);
+Report run_ledger_backup(const GroupAccess& access, const std::filesystem::path& path);
 Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arguments);
 Report run_ledger_remove_member(const GroupAccess& access, const std::string& endpoint);
 // Lets a removed member return.

@@ -101,7 +101,7 @@ class CommandLine {
                 [this] { return run_ledger_bootstrap(read_group_access()); });
     add_command(group, "status", "List the members", [this] { return run_ledger_status(read_group_access()); });
     add_command(group, "backup", "Write every key to FILE",
-                [this] { return run_ledger_backup(connect_to_group(), path_); })
+                [this] { return run_ledger_backup(read_group_access(), path_); })
         ->add_option("FILE", path_, "Is replaced")
         ->required();
     CLI::App* restore =

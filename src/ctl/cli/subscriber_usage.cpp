@@ -5,6 +5,7 @@
 #include "ctl/cli/holder_retry.h"
 #include "provisioning/clock_query.h"
 #include "provisioning/csv.h"
+#include "supervisor/member_files.h"
 
 namespace stackbond::ctl {
 
@@ -31,7 +32,8 @@ Report run_subscriber_usage(Context& context, const UsagePeriod& period, char se
   const CsvRow keys{"name", "id", "removed", "down_bytes", "up_bytes", "down_packets", "up_packets"};
   Report report{{{"usage", Json::array()}}, format_csv_row(keys, separator)};
   const auto read_snapshot = [&](absl::CivilDay date) {
-    return read_usage_snapshot(context.ledger, date, report.warnings);
+    supervisor::MemberFiles archive(context.ledger_options);
+    return read_usage_snapshot(context.ledger, archive, date, report.warnings);
   };
   UsageMap start_totals = period.start_date ? read_snapshot(*period.start_date) : UsageMap();
   const BundleRecords records = context.ledger.list_bundles();

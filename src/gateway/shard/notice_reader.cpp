@@ -70,7 +70,7 @@ void NoticeReader::read_entry(KeyValue entry, bool is_snapshot) {
   Notice notice{.bundle_id = BundleId{*id}, .revision = entry.revision, .is_snapshot = is_snapshot};
   if (entry.revision == 0 || !notice.record.ParseFromString(entry.value)) return;
   update_routes(notice.bundle_id, notice.record);
-  update_origins(notice.bundle_id, notice.record);
+  notice_values_[notice.bundle_id] = entry.value;
   if (!handle_notice_) {
     stored_notices_[notice.bundle_id] = {std::move(entry.value), entry.revision};
     return;
@@ -91,20 +91,7 @@ bool NoticeReader::needs_host_route(uint32_t ipv4_address) const {
          std::ranges::none_of(blocks_, [&](const PoolBlock& block) { return block.contains(ipv4_address); });
 }
 
-void NoticeReader::update_origins(BundleId bundle_id, const ledger::BundleRecord& record) {
-  if (record.binding_origins().empty()) {
-    binding_origins_.erase(bundle_id);
-    return;
-  }
-  ledger::BundleRecord origins;
-  *origins.mutable_binding_origins() = record.binding_origins();
-  binding_origins_[bundle_id] = origins.SerializeAsString();
-}
-
 void NoticeReader::update_routes(BundleId bundle_id, const ledger::BundleRecord& record) {
-  prefix_overrides_.erase(bundle_id);
-  if (const auto& coa = record.radius_state().coa(); !coa.settings().routed_prefixes().empty())
-    prefix_overrides_[bundle_id] = coa.SerializeAsString();
   const bool has_routes = !record.routed_prefixes().empty() || needs_host_route(record.ipv4_address());
   if (!has_routes && !routes_.contains(bundle_id)) return;
   SubscriberRoutes routes{get_addresses(record)};
@@ -137,12 +124,8 @@ bool NoticeReader::take_route_change(TimePoint now) {
 
 void NoticeReader::export_routed_prefixes(management::CachedRecord& cached) const {
   cached.set_notice_revision(passed_revision_);
-  if (const auto origins = binding_origins_.find(BundleId{cached.bundle_id()}); origins != binding_origins_.end())
-    cached.set_binding_origins(origins->second);
-  const auto routes = routes_.find(BundleId{cached.bundle_id()});
-  if (routes == routes_.end()) return;
-  for (const IpPrefix& prefix : routes->second.routed_prefixes) cached.add_routed_prefixes(prefix.to_string());
-  if (prefix_overrides_.contains(routes->first)) cached.set_prefix_override(prefix_overrides_.at(routes->first));
+  if (const auto value = notice_values_.find(BundleId{cached.bundle_id()}); value != notice_values_.end())
+    cached.set_notice(value->second);
 }
 
 void NoticeReader::append_subscriber_routes(bool is_preferred, std::vector<IpPrefix>& prefixes) const {

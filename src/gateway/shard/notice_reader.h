@@ -52,7 +52,7 @@ class NoticeReader {
   // Returns whether those have changed since the previous call.
   bool take_route_change(TimePoint now);
   [[nodiscard]] size_t get_routed_prefix_count() const { return routed_prefix_count_; }
-  // Sets the routed_prefixes, prefix_override, binding_origins and notice_revision of `cached`, for a restore.
+  // Sets the notice and the notice_revision of `cached`, for a restore.
   void export_routed_prefixes(management::CachedRecord& cached) const;
 
  private:
@@ -81,7 +81,6 @@ class NoticeReader {
   void read_updates(size_t& budget);
   void read_entry(KeyValue entry, bool is_snapshot);
   void update_routes(BundleId bundle_id, const ledger::BundleRecord& record);
-  void update_origins(BundleId bundle_id, const ledger::BundleRecord& record);
   [[nodiscard]] bool needs_host_route(uint32_t ipv4_address) const;
 
   ShardId shard_id_;
@@ -99,10 +98,8 @@ class NoticeReader {
   absl::btree_map<BundleId, StoredNotice> stored_notices_;
   Handler handle_notice_;
   std::map<BundleId, SubscriberRoutes> routes_;
-  // The serialized radius.CoaOverride of each bundle whose routed prefixes a CoA has set.
-  std::map<BundleId, std::string> prefix_overrides_;
-  // The values of CachedRecord.binding_origins that are not empty.
-  absl::btree_map<BundleId, std::string> binding_origins_;
+  // The latest notice of each bundle, for a restore.
+  absl::btree_map<BundleId, std::string> notice_values_;
   std::multimap<BundleId, NestedPrefix> nested_prefixes_;
   size_t routed_prefix_count_ = 0;
   bool has_route_change_ = false;

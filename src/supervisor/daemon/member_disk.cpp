@@ -8,13 +8,13 @@
 #include <boost/crc.hpp>
 
 #include "net/files.h"
+#include "supervisor/member_files.h"
 
 namespace stackbond::supervisor {
 namespace {
 
 constexpr const char* state_file_name = "supervisor.state";
 constexpr const char* discarded_state_file_name = "discarded.state";
-constexpr const char* snapshot_file_name = "restore.snapshot";
 
 std::string encode_release_field(uint64_t value) {
   google::protobuf::UnknownFieldSet fields;
@@ -83,23 +83,13 @@ void MemberDisk::write_discarded_state(const DiskState& state) const {
   write_state_file(directory_ / discarded_state_file_name, state);
 }
 
-MemberSnapshot MemberDisk::read_snapshot() const {
-  const std::filesystem::path path = directory_ / snapshot_file_name;
-  try {
-    MemberSnapshot snapshot;
-    if (exists(path) && !snapshot.ParseFromString(read_whole_file(path))) throw std::runtime_error("malformed file");
-    return snapshot;
-  } catch (const std::runtime_error& error) {
-    spdlog::error("cannot read the saved snapshot: path={} error={}", path.string(), error.what());
-    return {};
-  }
-}
+std::filesystem::path MemberDisk::get_saved_ledger_path() const { return directory_ / saved_ledger_file_name; }
 
-void MemberDisk::write_snapshot(const MemberSnapshot& snapshot) const {
-  write_file_atomically(directory_ / snapshot_file_name, snapshot.SerializeAsString());
+uint64_t MemberDisk::get_database_size() const {
+  std::error_code error;
+  const uint64_t size = file_size(get_etcd_directory() / "member" / "snap" / "db", error);
+  return error ? 0 : size;
 }
-
-void MemberDisk::delete_snapshot() const { std::filesystem::remove(directory_ / snapshot_file_name); }
 
 void MemberDisk::archive_data() const {
   if (exists(get_etcd_directory() / "member")) {

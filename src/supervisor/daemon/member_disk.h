@@ -22,11 +22,11 @@ class MemberDisk {
   // The last state of data that the member has discarded. It is outside etcd's directory, and never gives a vote.
   [[nodiscard]] DiskState read_discarded_state() const;
   void write_discarded_state(const DiskState& state) const;
-  // The snapshot of the data that an unfinished restore has replaced. Any thread may read it. The result is empty if
-  // the file is missing or unreadable.
-  [[nodiscard]] MemberSnapshot read_snapshot() const;
-  void write_snapshot(const MemberSnapshot& snapshot) const;
-  void delete_snapshot() const;
+  // Both are outside etcd's directory, so they outlast a replacement of its data.
+  [[nodiscard]] std::filesystem::path get_saved_ledger_path() const;
+  [[nodiscard]] std::filesystem::path get_usage_directory() const { return directory_ / "usage"; }
+  // Returns 0 if etcd has no database.
+  [[nodiscard]] uint64_t get_database_size() const;
   // Starts an empty etcd directory. Existing data moves to a new directory replaced-GENERATION or
   // replaced-GENERATION.NUMBER.
   void archive_data() const;

@@ -8,10 +8,12 @@
 #include "net/service_notifier.h"
 #include "supervisor/daemon/database_monitor.h"
 #include "supervisor/daemon/etcd_process.h"
+#include "supervisor/daemon/ledger_saver.h"
 #include "supervisor/daemon/member_disk.h"
 #include "supervisor/daemon/supervisor_service.h"
+#include "supervisor/daemon/usage_store.h"
 #include "supervisor/member_client.h"
-#include "supervisor/member_snapshot.h"
+#include "supervisor/member_files.h"
 #include "supervisor/start_decision.h"
 
 namespace stackbond::supervisor {
@@ -19,8 +21,6 @@ namespace {
 
 constexpr Duration poll_interval = 200ms;
 constexpr Duration peer_query_timeout = 500ms;
-constexpr Duration snapshot_probe_timeout = 1s;
-constexpr Duration snapshot_read_timeout = 10s;
 // The cause is examined after this many consecutive runs that etcd itself ended sooner than stable_run_time.
 constexpr int max_failure_count = 3;
 constexpr Duration stable_run_time = 10s;
@@ -42,6 +42,8 @@ class Supervisor {
         state_(disk_.read_state()),
         client_(config.ledger),
         database_monitor_(config),
+        ledger_saver_(config, disk_.get_saved_ledger_path()),
+        usage_store_(config, disk_.get_usage_directory()),
         status_(make_status()),
         service_(config, std::bind_front(&Supervisor::handle_request, this)) {}
 
@@ -63,8 +65,26 @@ class Supervisor {
  private:
   Status handle_request(const Request& request) {
     Status status = record_request(request);
-    if (request.includes_saved_snapshot()) *status.mutable_saved_snapshot() = disk_.read_snapshot();
+    try {
+      if (request.has_file()) handle_file_request(request.file(), *status.mutable_file());
+    } catch (const std::runtime_error& error) {
+      status.mutable_file()->set_error(error.what());
+    }
     return status;
+  }
+
+  void handle_file_request(const FileRequest& request, FileResponse& response) {
+    if (request.name().empty()) {
+      for (const std::string& name : usage_store_.list_files()) response.add_names(name);
+      return;
+    }
+    if (request.has_content()) return usage_store_.store_file(request.name(), request.content());
+    const std::filesystem::path path = request.name() == saved_ledger_file_name
+                                           ? disk_.get_saved_ledger_path()
+                                           : usage_store_.get_file_path(request.name());
+    if (auto content =
+            read_file_part(path, request.offset(), std::min<uint64_t>(request.max_size(), max_usage_file_size)))
+      response.set_content(std::move(*content));
   }
 
   Status record_request(const Request& request) {
@@ -104,6 +124,7 @@ class Supervisor {
     if (!etcd_ || etcd_->get_phase() != OPEN) return;
     if (activity_ == "etcd_failing" && read_monotonic_clock() >= state_change_time_ + failure_retry_interval)
       set_activity("starting", "etcd runs");
+    usage_store_.poll(read_monotonic_clock());
     if (activity_ != "voter") promote_member();
     if (activity_ == "voter") store_disk_state();
     stop_hung_etcd();
@@ -150,19 +171,11 @@ class Supervisor {
     if (cluster.phase() == OPEN) {
       if (cluster.generation() == state_.cluster().generation()) *state_.mutable_cluster() = cluster;
     } else if (cluster.generation() > state_.cluster().generation() && may_replace_cluster(request, state_.cluster())) {
+      const bool has_keys_to_save = cluster.phase() == RESTORING && etcd_ && etcd_->get_client_port() == Port::client;
+      if (has_keys_to_save && !ledger_saver_.poll_save(cluster.generation())) return;
       spdlog::info("creating a new cluster: generation={}", cluster.generation());
-      if (cluster.phase() == RESTORING) save_snapshot();
       start_with_empty_disk(cluster, 0, {});
     }
-  }
-
-  // The repeat of an interrupted restore needs the records that only this member has.
-  void save_snapshot() const {
-    if (!etcd_ || etcd_->get_client_port() != Port::client) return;
-    const std::optional<MemberSnapshot> snapshot =
-        read_member_snapshot(config_.ledger, config_.endpoint, snapshot_probe_timeout, snapshot_read_timeout);
-    if (!snapshot) return spdlog::warn("etcd does not answer, so a repeated restore will lack this member's records");
-    disk_.write_snapshot(*snapshot);
   }
 
   void check_etcd(const Evidence& evidence) {
@@ -301,6 +314,7 @@ class Supervisor {
     const uint64_t version = get_witnessed_version(config_.endpoint, cluster.generation(), evidence);
     start_with_empty_disk(cluster, version + new_disk_version_gap, {members, /*is_cluster_running=*/true});
     is_data_copy_ = true;
+    usage_store_.request_synchronization();
     set_activity("learner", "catching up without a vote");
     return true;
   }
@@ -368,12 +382,13 @@ class Supervisor {
 
   // Runs after every start, because the previous process may have ended as a learner.
   void promote_member() {
+    if (is_data_copy_ && !usage_store_.is_synchronized()) return;
     try {
       if (!client_.has_quorum_at(config_.endpoint)) return client_.promote_member(config_.endpoint);
       state_.set_etcd_release(std::max(state_.etcd_release(), etcd_->get_release()));
       is_data_copy_ = false;
       set_activity("voter", "the ledger has a quorum");
-      disk_.delete_snapshot();
+      remove(disk_.get_saved_ledger_path());
     } catch (const std::runtime_error& error) {
       spdlog::debug("{}", error.what());
     }
@@ -398,7 +413,11 @@ class Supervisor {
       status.set_warning(activity_detail_);
     } else if (etcd_ && database_monitor_.get_verdict() == DatabaseVerdict::disputed) {
       status.set_warning("its database differs from another member's, and no majority shows which one is damaged");
+    } else {
+      status.set_warning(ledger_saver_.get_error().empty() ? usage_store_.get_warning() : ledger_saver_.get_error());
     }
+    status.set_saved_key_count(ledger_saver_.get_key_count());
+    status.set_database_size(disk_.get_database_size());
     return status;
   }
 
@@ -407,6 +426,8 @@ class Supervisor {
   DiskState state_;
   MemberClient client_;
   DatabaseMonitor database_monitor_;
+  LedgerSaver ledger_saver_;
+  UsageStore usage_store_;
   std::optional<EtcdProcess> etcd_;
   // While the others have a quorum, the data that this process has found serves no client before it is compared.
   bool is_database_unchecked_ = true;

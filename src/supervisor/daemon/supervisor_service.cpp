@@ -6,6 +6,7 @@
 
 #include "base/bounded_file.h"
 #include "ledger/etcd/member_ports.h"
+#include "supervisor/member_files.h"
 
 namespace stackbond::supervisor {
 namespace {
@@ -55,6 +56,7 @@ class SupervisorService::Impl final : private grpc::CallbackGenericService {
     grpc::ServerBuilder builder;
     builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
     builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, handshake_timeout_ms);
+    builder.SetMaxReceiveMessageSize(max_usage_file_size);
     builder.AddListeningPort(address, load_server_credentials(config.ledger));
     builder.RegisterCallbackGenericService(this);
     server_ = builder.BuildAndStart();

@@ -1,0 +1,2 @@
+stackbond_add_proto_library(backup_proto backup/backup.proto)
+stackbond_add_library(backup . stackbond_backup_proto stackbond_etcd stackbond_net)

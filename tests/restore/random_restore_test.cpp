@@ -1,0 +1,382 @@
+// Random commands, backups, stale copies and up to four restores must equal the reference model. A longer run:
+//
+//   STACKBOND_FIRST_SEED=1000000 STACKBOND_SEED_COUNT=50000 restore_tests --gtest_filter='RandomRestoreTest.*'
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "ctl/maintenance.h"
+#include "provisioning/record_editor.h"
+#include "tests/restore/reference_model.h"
+#include "tests/restore/test_ledger.h"
+
+namespace stackbond {
+namespace {
+
+constexpr int max_restore_count = 4;
+constexpr std::array candidate_pools{"100.64.0.0/29", "100.64.0.8/29", "100.64.0.0/28", "100.64.1.0/29"};
+constexpr std::array candidate_prefixes{"203.0.113.0/28", "203.0.113.16/28", "203.0.113.0/27", "2001:db8::/48"};
+
+uint64_t read_environment_number(const char* name, uint64_t default_value) {
+  const char* const text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+template <typename Copy>
+struct ModelledCopy {
+  Copy copy;
+  model::State state;
+  WallTime time;
+};
+
+class RandomHistory {
+ public:
+  explicit RandomHistory(uint64_t seed) : random_(seed) {}
+
+  void run_history() {
+    run_command([this] { add_random_pool(); });
+    for (size_t restore_count = 1 + draw_index(max_restore_count); restore_count > 0; --restore_count) {
+      for (size_t step_count = draw_index(50); step_count > 0; --step_count) run_step();
+      restore_ledger();
+      if (testing::Test::HasFailure()) return;
+    }
+  }
+
+ private:
+  size_t draw_index(size_t count) { return random_() % count; }
+  const auto& draw_element(const auto& elements) { return *std::next(elements.begin(), draw_index(elements.size())); }
+  Key draw_key() { return Key{static_cast<uint8_t>(1 + draw_index(4))}; }
+
+  void run_step() {
+    const size_t choice = draw_index(100);
+    if (choice < 12 || (choice < 66 && state_.subscribers.empty())) return run_command([this] { add_subscriber(); });
+    if (choice < 48) return run_command([this] { change_subscriber(); });
+    if (choice < 66) return run_site_step();
+    if (choice < 76) return run_command([this] { change_group(); });
+    if (choice < 86) return ledger_copies_.push_back(copy_ledger());
+    process_copies_.push_back(copy_process(/*is_gateway=*/draw_index(2) == 0, /*has_all_bundles=*/false));
+  }
+
+  // Dates every value that `command` has changed.
+  void run_command(const std::function<void()>& command) {
+    ++command_count_;
+    try {
+      command();
+    } catch (const std::exception&) {
+      // The command conflicts with the ledger, and has changed nothing.
+    }
+    const model::Time time{command_count_, 0};
+    for (const auto& [id, record] : ledger_.get_client().list_bundles()) {
+      const bool is_new = !state_.subscribers.contains(id);
+      model::SubscriberState& subscriber = state_.subscribers[id];
+      for (const Setting setting : all_settings) {
+        std::string value = model::describe_setting(record, setting);
+        if (is_new || value != subscriber[setting].value) subscriber[setting] = {std::move(value), time};
+      }
+      if (subscriber[Setting::public_key].time == time) subscriber[Setting::next_public_key].time = time;
+      EXPECT_TRUE(!is_new || to_underlying(id) > state_.last_id) << "identifier " << to_underlying(id) << " is reused";
+    }
+    if (!state_.subscribers.empty())
+      state_.last_id = std::max(state_.last_id, to_underlying(state_.subscribers.rbegin()->first));
+    for (const char* prefix : candidate_pools) {
+      const std::string value = describe_pool(prefix);
+      if (value != (state_.pools.contains(prefix) ? state_.pools[prefix].value : ""))
+        state_.pools[prefix] = {value, time};
+    }
+  }
+
+  std::string describe_pool(const std::string& prefix) {
+    std::string description;
+    for (const Pool& pool : read_pools(ledger_.get_client())) {
+      if (pool.ipv4_prefix.to_string() == prefix) description += std::to_string(pool.shard_count);
+    }
+    return description;
+  }
+
+  void add_random_pool() {
+    add_pool(ledger_.get_client(), {parse_prefix(draw_element(candidate_pools)), {}, {}, 1U << draw_index(2)});
+  }
+
+  void add_subscriber() {
+    SubscriberChange change{.name = fmt::format("site-{}", draw_index(5)), .may_lack_key = true};
+    if (draw_index(4) > 0) change.public_key = draw_key();
+    apply_changes(ledger_.get_client(), {change});
+  }
+
+  void change_subscriber() {
+    const ledger::BundleRecord record = ledger_.read_record(draw_element(state_.subscribers).first);
+    if (record.is_removed()) return;
+    SubscriberChange change{.name = record.name()};
+    switch (draw_index(10)) {
+      case 0:
+        remove_subscriber(ledger_.get_client(), record.name());
+        return;
+      case 1:
+        change.is_suspended = draw_index(2) == 0;
+        break;
+      case 2:
+        (draw_index(2) == 0 ? change.down_rate_kbps : change.up_rate_kbps) = 1000 * draw_index(3);
+        break;
+      case 3:
+      case 4:
+        change.ipv4_address = parse_prefix(draw_element(candidate_pools)).address.to_ipv4() + 2 + draw_index(3);
+        break;
+      case 5:
+        change.routed_prefixes.emplace();
+        for (size_t count = draw_index(3); count > 0; --count)
+          change.routed_prefixes->push_back(parse_prefix(draw_element(candidate_prefixes)));
+        break;
+      case 6:
+      case 7:
+        change.next_public_key = draw_key();
+        change.revokes_current_key = draw_index(2) == 0;
+        break;
+      case 8:
+        change.enrolment.emplace().set_secret_hash(fmt::format("token-{}", command_count_));
+        break;
+      default:
+        toggle_coa(record, change);
+    }
+    apply_changes(ledger_.get_client(), {change});
+  }
+
+  static void toggle_coa(const ledger::BundleRecord& record, SubscriberChange& change) {
+    constexpr uint32_t coa_rate_kbps = 512;
+    radius::SubscriberState& state = change.radius_state.emplace();
+    change.down_rate_kbps =
+        record.radius_state().has_coa() ? record.radius_state().coa().base().down_rate_kbps() : coa_rate_kbps;
+    if (record.radius_state().has_coa()) return;
+    state.mutable_coa()->mutable_settings()->set_down_rate_kbps(coa_rate_kbps);
+    state.mutable_coa()->mutable_base()->set_down_rate_kbps(record.down_rate_kbps());
+  }
+
+  // What servers and gateways write.
+  void run_site_step() {
+    const BundleId id = draw_element(state_.subscribers).first;
+    if (draw_index(3) == 0) return ledger_.end_quarantine(id);
+    ledger_.edit_record(id, [&](ledger::BundleRecord& record) {
+      if (is_disabled(record)) return;
+      const auto complete_settings = [&](std::initializer_list<Setting> settings, Setting cause) {
+        ++completion_count_;
+        for (const Setting setting : settings)
+          complete_setting(state_.subscribers[id], setting, cause, model::describe_setting(record, setting),
+                           completion_count_);
+      };
+      record.set_epoch(record.epoch() + 1);
+      record.set_owner_id(1);
+      if (record.has_enrolment() && !record.enrolment().is_used() && draw_index(2) == 0) {
+        complete_enrolment(record, to_byte_string(draw_key()));
+        complete_settings({Setting::public_key, Setting::next_public_key, Setting::enrolment}, Setting::enrolment);
+      } else if (!record.next_public_key().empty()) {
+        complete_rotation(record);
+        complete_settings({Setting::public_key, Setting::next_public_key}, Setting::next_public_key);
+      }
+    });
+  }
+
+  void change_group() {
+    LedgerClient& client = ledger_.get_client();
+    const auto id = static_cast<uint16_t>(1 + draw_index(2));
+    const std::string name = fmt::format("host-{}", id);
+    const auto record_change = [&](const std::string& key) {
+      state_.group[key] = {describe_group_key(key), {command_count_, 0}};
+    };
+    const auto write_record = [&](const std::string& key, const auto& record) {
+      ledger_.get_store().write_key(key, record.SerializeAsString());
+      record_change(key);
+    };
+    switch (draw_index(9)) {
+      case 0:
+      case 1:
+        return add_random_pool();
+      case 2:
+        return remove_pool(client, parse_prefix(draw_element(candidate_pools)));
+      case 3: {
+        ledger::MemberRecord member;
+        member.set_name(name);
+        member.set_max_bundles(command_count_);
+        member.set_is_evicted(true);
+        return write_record(make_member_key(ServerId{id}), member);
+      }
+      case 4:
+        remove_server(client, name);
+        record_change(make_member_key(ServerId{id}));
+        return record_change(make_drain_key(ServerId{id}));
+      case 5: {
+        ledger::GatewayRecord gateway;
+        gateway.set_thread_count(command_count_);
+        return write_record(make_gateway_key(GatewayId{id}), gateway);
+      }
+      case 6:
+        if (describe_group_key(make_gateway_key(GatewayId{id})).empty()) return;
+        remove_gateway(client, GatewayId{id});
+        record_change(make_gateway_key(GatewayId{id}));
+        return record_change(make_drain_key(GatewayId{id}));
+      case 7:
+        set_server_drained(client, ServerId{id}, draw_index(2) == 0);
+        return record_change(make_drain_key(ServerId{id}));
+      default: {
+        ledger::OutagePolicyRecord policy;
+        policy.set_fallback_delay_s(command_count_);
+        write_record(std::string(outage_policy_key), policy);
+      }
+    }
+  }
+
+  std::string describe_group_key(const std::string& key) {
+    const KeyValue entry = ledger_.get_store().read_key(key);
+    return entry.revision == 0 ? "" : "value " + entry.value;
+  }
+
+  ModelledCopy<LedgerCopy> copy_ledger() { return {ledger_.copy_ledger(), state_, ledger_.now}; }
+
+  ModelledCopy<management::RecordPage> copy_process(bool is_gateway, bool has_all_bundles) {
+    model::State state{.group = state_.group, .last_id = restored_last_id_};
+    if (is_gateway) state.pools = state_.pools;
+    std::vector<BundleId> ids;
+    for (auto [id, subscriber] : state_.subscribers) {
+      const ledger::BundleRecord record = ledger_.read_record(id);
+      if ((!has_all_bundles && draw_index(3) == 0) || (is_gateway && record.gateway_id() == 0)) continue;
+      // The notice of a record with a quarantine is the whole record.
+      if (is_gateway && record.quarantined_bindings().empty()) {
+        std::erase_if(subscriber, [&](const auto& entry) {
+          const Setting setting = entry.first;
+          return setting != Setting::removal && setting != Setting::address && setting != Setting::routed_prefixes &&
+                 setting != Setting::suspension && (setting != Setting::enrolment || !record.enrolment().is_used());
+        });
+      }
+      ids.push_back(id);
+      state.subscribers[id] = std::move(subscriber);
+    }
+    return {is_gateway ? ledger_.copy_gateway(ids) : ledger_.copy_server(ids), std::move(state), ledger_.now};
+  }
+
+  void restore_ledger() {
+    if (ledger_copies_.empty()) ledger_copies_.push_back(copy_ledger());
+    MemoryRestore restore;
+    std::vector<model::State> states;
+    const auto add_copy = [&states](const auto& modelled, auto& copies) {
+      copies.push_back(modelled.copy);
+      states.push_back(modelled.state);
+    };
+    const ModelledCopy<LedgerCopy>& backup = draw_element(ledger_copies_);
+    add_copy(backup, restore.ledgers);
+    if (draw_index(4) == 0)
+      add_copy(draw_index(2) == 0 ? copy_ledger() : draw_element(ledger_copies_), restore.ledgers);
+    for (size_t count = process_copies_.empty() ? 0 : draw_index(4); count > 0; --count)
+      add_copy(draw_element(process_copies_), restore.pages);
+    if (draw_index(3) == 0) add_copy(copy_process(/*is_gateway=*/true, /*has_all_bundles=*/false), restore.pages);
+    restore.state.is_complete = draw_index(3) == 0;
+    if (restore.state.is_complete)
+      add_copy(copy_process(/*is_gateway=*/false, /*has_all_bundles=*/true), restore.pages);
+
+    ledger_.now += std::chrono::seconds(1 + draw_index(3600));
+    const RestoredLedger restored = ledger_.plan_restore(restore, ledger_.now - backup.time);
+    check_order_independence(restore, ledger_.now - backup.time, restored);
+    ledger_.replace_ledger(restored);
+    state_ = model::restore_state(states, ++completion_count_);
+    check_values();
+    check_indexes();
+    check_epochs(restore);
+    restored_last_id_ = std::stoul(ledger_.get_store().read_key(std::string(last_id_key)).value);
+    EXPECT_GE(restored_last_id_, state_.last_id);
+    state_.last_id = restored_last_id_;
+  }
+
+  void check_order_independence(MemoryRestore restore, Duration backup_age, const RestoredLedger& expected) {
+    std::ranges::shuffle(restore.ledgers, random_);
+    std::ranges::shuffle(restore.pages, random_);
+    const auto select_merged_values = [](std::map<std::string, std::string> values) {
+      // Only the backup provides the locks.
+      std::erase_if(
+          values, [](const auto& entry) { return entry.first.ends_with("_lock") || entry.first == pool_removal_key; });
+      return values;
+    };
+    EXPECT_THAT(select_merged_values(ledger_.plan_restore(restore, backup_age).values),
+                testing::ContainerEq(select_merged_values(expected.values)));
+  }
+
+  void check_values() {
+    const std::map<BundleId, ledger::BundleRecord> records = ledger_.get_client().list_bundles();
+    ASSERT_EQ(records.size(), state_.subscribers.size());
+    for (const auto& [id, record] : records) {
+      for (const Setting setting : all_settings) {
+        EXPECT_EQ(model::describe_setting(record, setting), state_.subscribers[id][setting].value)
+            << "setting " << int{to_underlying(setting)} << " of subscriber " << to_underlying(id);
+      }
+    }
+    size_t present_count = 0;
+    for (const auto& [key, version] : state_.group) {
+      EXPECT_EQ(describe_group_key(key), version.value) << key;
+      present_count += !version.value.empty();
+    }
+    std::vector<KeyValue> group_entries = ledger_.get_client().read_prefix(std::string(group_prefix));
+    std::erase_if(group_entries, [](const KeyValue& entry) {
+      return entry.key == lineage_key || entry.key.starts_with(tombstone_prefix);
+    });
+    EXPECT_EQ(group_entries.size(), present_count);
+    for (const char* prefix : candidate_pools)
+      EXPECT_EQ(describe_pool(prefix), state_.pools.contains(prefix) ? state_.pools[prefix].value : "") << prefix;
+  }
+
+  void check_indexes() {
+    std::map<std::string, std::string> expected_values;
+    for (const auto& [id, record] : ledger_.get_client().list_bundles()) {
+      const std::string id_text = std::to_string(to_underlying(id));
+      expected_values[make_name_key(record.name())] = id_text;
+      std::vector<std::string> bindings = list_active_bindings(record);
+      bindings.insert(bindings.end(), record.quarantined_bindings().begin(), record.quarantined_bindings().end());
+      for (const std::string& binding : bindings)
+        EXPECT_TRUE(expected_values.emplace(make_binding_key(binding), id_text).second) << binding << " is held twice";
+      const Transaction::Write notice = make_notice(id, record);
+      expected_values[notice.key] = notice.value.value_or("");
+    }
+    std::map<std::string, std::string> values;
+    for (const std::string_view prefix : {name_prefix, address_prefix, route_prefix, notice_prefix}) {
+      for (const KeyValue& entry : ledger_.get_client().read_prefix(std::string(prefix)))
+        values[entry.key] = entry.value;
+    }
+    EXPECT_THAT(values, testing::ContainerEq(expected_values));
+  }
+
+  void check_epochs(const MemoryRestore& restore) {
+    const auto check_epoch = [this](BundleId id, const std::string& value) {
+      const ledger::BundleRecord record = ledger_.read_record(id);
+      EXPECT_GT(record.epoch(), parse_ledger_record<ledger::BundleRecord>({.value = value}).epoch());
+      EXPECT_EQ(record.owner_id(), 0);
+    };
+    for (const LedgerCopy& copy : restore.ledgers) {
+      for (const KeyValue& entry : copy.entries) {
+        if (entry.key.starts_with(bundle_prefix)) check_epoch(BundleId{*parse_key_id(entry.key)}, entry.value);
+      }
+    }
+    for (const management::RecordPage& page : restore.pages) {
+      for (const management::CachedRecord& cached : page.records())
+        check_epoch(BundleId{cached.bundle_id()}, cached.record());
+    }
+  }
+
+  std::mt19937_64 random_;
+  TestLedger ledger_;
+  model::State state_;
+  int command_count_ = 0;
+  int completion_count_ = 0;
+  uint32_t restored_last_id_ = 0;
+  // Of all generations so far.
+  std::vector<ModelledCopy<LedgerCopy>> ledger_copies_;
+  std::vector<ModelledCopy<management::RecordPage>> process_copies_;
+};
+
+TEST(RandomRestoreTest, EqualsTheReferenceModel) {
+  const uint64_t first_seed = read_environment_number("STACKBOND_FIRST_SEED", 1);
+  const uint64_t seed_count = read_environment_number("STACKBOND_SEED_COUNT", 300);
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    RandomHistory(seed).run_history();
+    ASSERT_FALSE(HasFailure()) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace stackbond

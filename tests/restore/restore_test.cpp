@@ -1,0 +1,275 @@
+// The cases that the reference model of random_restore_test.cpp leaves out.
+
+#include <gmock/gmock.h>
+
+#include "gateway/shard/notice_reader.h"
+#include "ledger/account_record.h"
+#include "ledger/fenced_records.h"
+#include "provisioning/coa_override.h"
+#include "provisioning/history.h"
+#include "provisioning/radius_records.h"
+#include "provisioning/usage_snapshots.h"
+#include "tests/restore/restore_fixture.h"
+
+namespace stackbond {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+TEST_F(RestoreTest, OrphansEachBundleAboveEveryKnownEpoch) {
+  back_up_ledger();
+  ledger_.edit_record(farm_id, [](ledger::BundleRecord& record) { record.set_epoch(90'000'000); });
+  restore_.pages = {ledger_.copy_gateway({farm_id})};
+  const ledger::BundleRecord record = restore_record(farm_id);
+  EXPECT_GT(record.epoch(), 90'000'000);
+  EXPECT_EQ(record.owner_id(), 0);
+  EXPECT_TRUE(record.is_resigned());
+  EXPECT_EQ(record.fenced_owner_id(), 1);
+}
+
+TEST_F(RestoreTest, RaisesEpochsAndIdentifiersThatNoProcessRemembersAtEachRestore) {
+  back_up_ledger();
+  restore_.state.is_complete = false;
+  const uint32_t first_epoch = restore_record(farm_id).epoch();
+  EXPECT_EQ(result_.values.at(std::string(last_id_key)), "1000001");
+  ledger_.now += 600s;
+  EXPECT_EQ(restore_record(farm_id).epoch(), first_epoch + 600);
+  EXPECT_EQ(ledger_.plan_restore(restore_, 600s).values.at(std::string(last_id_key)), "1060001");
+}
+
+TEST_F(RestoreTest, FencesOnlyAnOwnerThatMayRun) {
+  const SocketAddress address = write_member(1, /*has_left=*/true);
+  back_up_ledger();
+  restore_.state.server_addresses = {address};
+  EXPECT_EQ(restore_record(farm_id).fenced_owner_id(), 1);
+  EXPECT_FALSE(get_restored<ledger::MemberRecord>(make_member_key(ServerId{1})).has_left());
+  restore_.state = {.stopped_addresses = {address}};
+  EXPECT_EQ(restore_record(farm_id).fenced_owner_id(), 0);
+  restore_.state = {.are_all_servers_stopped = true};
+  EXPECT_EQ(restore_record(farm_id).fenced_owner_id(), 0);
+
+  restore_.state = {};
+  for (const bool has_left : {false, true}) {
+    write_member(1, has_left);
+    remove_server(ledger_.get_client(), "core-1");
+    restore_.pages = {ledger_.copy_gateway({})};
+    EXPECT_EQ(restore_record(farm_id).fenced_owner_id(), has_left ? 0 : 1);
+  }
+}
+
+TEST_F(RestoreTest, TakesEachBundlesHighestCounters) {
+  const auto make_account = [](uint32_t id, uint64_t sent_bytes) {
+    ledger::Account account;
+    account.set_bundle_id(id);
+    account.set_sent_bytes(sent_bytes);
+    return account;
+  };
+  const std::string prefix = make_account_prefix(ShardId{1});
+  // The backup, and a member.
+  for (const uint64_t third_bytes : {3, 900}) {
+    ledger::AccountChunk chunk;
+    for (const uint32_t id : {1, 2, 3}) *chunk.add_accounts() = make_account(id, id == 3 ? third_bytes : 812);
+    ledger_.get_store().write_key(prefix + "0", chunk.SerializeAsString());
+    restore_.ledgers.push_back(ledger_.copy_ledger());
+  }
+  // From a holder, from its lagging standby, and from a gateway that has lost its counters.
+  for (const ledger::Account& account :
+       {make_account(1, 429'632), make_account(1, 400'000), make_account(2, 5), make_account(600, 7)}) {
+    management::CachedRecord& cached = *restore_.pages.emplace_back().add_records();
+    cached.set_bundle_id(account.bundle_id());
+    cached.set_shard_id(1);
+    cached.set_account(account.SerializeAsString());
+  }
+  run_restore();
+  const auto list_bytes = [&](const std::string& key) {
+    const auto restored = get_restored<ledger::AccountChunk>(key);
+    std::vector<uint64_t> bytes;
+    for (const ledger::Account& account : restored.accounts()) bytes.push_back(sum_traffic_bytes(account));
+    return bytes;
+  };
+  EXPECT_THAT(list_bytes(prefix + "0"), ElementsAre(429'632, 812, 900));
+  EXPECT_THAT(list_bytes(prefix + "1"), ElementsAre(7));
+}
+
+TEST_F(RestoreTest, ReportsTheLostPoolAndCountersOfASubscriber) {
+  back_up_ledger();
+  add_pool(ledger_.get_client(), {parse_prefix("100.65.0.0/24"), {}, GatewayId{26}});
+  apply_changes(ledger_.get_client(), {{.name = "mill", .public_key = Key{2}, .ipv4_address = 0x64410002}});
+  restore_.pages = {ledger_.copy_server({mill_id})};
+  run_restore();
+  EXPECT_FALSE(result_.merge.report.is_complete());
+  EXPECT_TRUE(result_.values.contains(make_account_prefix(ShardId{26}) + "0"));
+  EXPECT_THAT(result_.merge.report.warnings(), ElementsAre(HasSubstr("no gateway had the counters of the shards 1, 26"),
+                                                           HasSubstr("1 addresses are in no pool"),
+                                                           HasSubstr("the shards 26 have subscribers and no pool")));
+}
+
+TEST_F(RestoreTest, KeepsATokenUsedIfOnlyAGatewayKnowsThat) {
+  SubscriberChange change{.name = "farm"};
+  change.enrolment.emplace().set_secret_hash("hash");
+  apply_changes(ledger_.get_client(), {change});
+  back_up_ledger();
+  ledger_.edit_record(farm_id, [](ledger::BundleRecord& record) { complete_enrolment(record, "key"); });
+  restore_.pages = {ledger_.copy_gateway({farm_id})};
+  EXPECT_TRUE(restore_record(farm_id).enrolment().is_used());
+  EXPECT_THAT(result_.merge.report.warnings(), Contains(HasSubstr("farm has enrolled since the backup")));
+}
+
+TEST_F(RestoreTest, EndsTheSessionOfARevokedKey) {
+  apply_changes(ledger_.get_client(), {{.name = "farm", .next_public_key = Key{7}, .revokes_current_key = true}});
+  const LedgerCopy newer_backup = ledger_.copy_ledger();
+  restore_.ledgers = {first_backup_};
+  replace_ledger();
+  ledger_.edit_record(farm_id, [](ledger::BundleRecord& record) { record.mutable_session()->set_id(9); });
+  restore_.ledgers = {newer_backup};
+  restore_.pages = {ledger_.copy_server({farm_id})};
+  EXPECT_FALSE(restore_record(farm_id).has_session());
+}
+
+TEST_F(RestoreTest, KeepsAnAddressThatOnlyAClaimHasShownToAGateway) {
+  management::RecordPage stale_page = ledger_.copy_gateway({farm_id});
+  apply_changes(ledger_.get_client(), {{.name = "farm", .ipv4_address = 0x64400063}});
+  back_up_ledger();
+  apply_changes(ledger_.get_client(), {{.name = "farm", .ipv4_address = 0x64400064}, {"mill", Key{2}}});
+  const management::RecordPage page = ledger_.copy_gateway({farm_id, mill_id});
+  stale_page.mutable_records(0)->set_record(page.records(0).record());
+  *stale_page.add_records() = page.records(1);
+  stale_page.mutable_records(1)->clear_notice();
+  restore_.pages = {stale_page};
+  EXPECT_EQ(restore_record(farm_id).ipv4_address(), 0x64400064);
+  EXPECT_THAT(restore_record(farm_id).quarantined_bindings(), ElementsAre("100.64.0.2", "100.64.0.99"));
+  EXPECT_EQ(result_.values.at(make_binding_key("100.64.0.3")), "2");
+  EXPECT_THAT(result_.merge.report.warnings(), ElementsAre(HasSubstr("only a gateway knew subscriber recovered-2")));
+}
+
+TEST_F(RestoreTest, EndsAPrefixThatOverlapsALaterPool) {
+  apply_changes(ledger_.get_client(),
+                {{.name = "farm", .routed_prefixes = parse_prefix_list("100.65.0.0/28 203.0.113.0/28")}});
+  back_up_ledger();
+  apply_changes(ledger_.get_client(), {{.name = "farm", .routed_prefixes = std::vector<IpPrefix>()}});
+  ledger_.end_quarantine(farm_id);
+  add_pool(ledger_.get_client(), {parse_prefix("100.65.0.0/24"), {}, {}, 1});
+  restore_.pages = {ledger_.copy_gateway({})};
+  EXPECT_THAT(restore_record(farm_id).routed_prefixes(), ElementsAre("203.0.113.0/28"));
+  EXPECT_THAT(result_.merge.report.warnings(), Contains(HasSubstr("farm has lost 100.65.0.0/28")));
+}
+
+TEST_F(RestoreTest, KeepsThePrefixOfACoaTemporaryIfOnlyAGatewayKnowsIt) {
+  apply_changes(ledger_.get_client(), {{.name = "farm", .routed_prefixes = parse_prefix_list("203.0.113.0/28")}});
+  back_up_ledger();
+  SubscriberChange change{.name = "farm", .routed_prefixes = parse_prefix_list("198.51.100.0/28")};
+  radius::CoaOverride& coa = *change.radius_state.emplace().mutable_coa();
+  coa.mutable_settings()->add_routed_prefixes("198.51.100.0/28");
+  coa.mutable_base()->add_routed_prefixes("203.0.113.0/28");
+  apply_changes(ledger_.get_client(), {change});
+  management::RecordPage& page = restore_.pages.emplace_back(ledger_.copy_gateway({farm_id}));
+  page.mutable_records(0)->clear_notice();
+  const std::vector<PoolBlock> blocks;
+  NoticeReader reader(ledger_.get_store(), ShardId{1}, blocks);
+  ledger_.get_store().run_callbacks();
+  reader.export_routed_prefixes(*page.mutable_records(0));
+  const ledger::BundleRecord record = restore_record(farm_id);
+  EXPECT_THAT(record.routed_prefixes(), ElementsAre("198.51.100.0/28"));
+  EXPECT_THAT(revert_coa_settings(record).routed_prefixes(), ElementsAre("203.0.113.0/28"));
+  EXPECT_THAT(record.quarantined_bindings(), testing::IsEmpty());
+  EXPECT_TRUE(result_.values.contains(make_binding_key("203.0.113.0/28")));
+}
+
+TEST_F(RestoreTest, TakesASettingTogetherWithItsPartOfTheRadiusAnswer) {
+  SubscriberChange acceptance{.name = "farm", .up_rate_kbps = 200};
+  acceptance.radius_state.emplace().mutable_answer()->set_up_rate_kbps(200);
+  apply_changes(ledger_.get_client(), {acceptance});
+  back_up_ledger();
+  SubscriberChange rejection{.name = "farm", .is_suspended = true};
+  rejection.radius_state.emplace().mutable_answer()->set_is_suspended(true);
+  apply_changes(ledger_.get_client(), {rejection});
+  restore_.pages = {ledger_.copy_gateway({farm_id})};
+  const ledger::BundleRecord record = restore_record(farm_id);
+  EXPECT_TRUE(record.is_suspended());
+  EXPECT_TRUE(record.radius_state().answer().is_suspended());
+  EXPECT_EQ(record.radius_state().answer().up_rate_kbps(), 200);
+}
+
+TEST_F(RestoreTest, KeepsAConfirmedSuspensionUnlessACopyShowsItsEnd) {
+  back_up_ledger();
+  apply_changes(ledger_.get_client(), {{.name = "farm", .is_suspended = true}});
+  const KeyValue entry = ledger_.get_store().read_key(make_bundle_key(farm_id));
+  management::Request request;
+  management::Fence& fence = *request.add_fences();
+  fence.set_bundle_id(to_underlying(farm_id));
+  fence.set_record(entry.value);
+  fence.set_revision(entry.revision);
+  request.mutable_record_request();
+  management::Response response;
+  FencedRecords().handle_request(request, response);
+  restore_.pages = {response.record_page()};
+  EXPECT_TRUE(restore_record(farm_id).is_suspended());
+  apply_changes(ledger_.get_client(), {{.name = "farm", .is_suspended = false}});
+  restore_.pages.push_back(ledger_.copy_gateway({farm_id}));
+  EXPECT_FALSE(restore_record(farm_id).is_suspended());
+}
+
+TEST_F(RestoreTest, LeavesEachShardWithItsHolderAndItsHighestTakeoverNumber) {
+  ledger::ShardRecord shard;
+  shard.set_holder_id(9);
+  shard.set_takeover_number(70);
+  shard.add_outages()->set_gateway_id(9);
+  for (const ShardId id : {ShardId{4}, ShardId{5}})
+    ledger_.get_store().write_key(make_shard_key(id), shard.SerializeAsString());
+  back_up_ledger();
+  restore_.state.shards[ShardId{4}].set_holder_id(2);
+  for (const uint32_t takeover_number : {60, 80}) {
+    restore_.state.shards[ShardId{4}].set_takeover_number(takeover_number);
+    run_restore();
+    shard = get_restored<ledger::ShardRecord>(make_shard_key(ShardId{4}));
+    EXPECT_EQ(shard.takeover_number(), std::max(takeover_number, 70U));
+  }
+  EXPECT_EQ(shard.holder_id(), 2);
+  EXPECT_EQ(shard.outages_size(), 1);
+  EXPECT_FALSE(result_.values.contains(make_shard_key(ShardId{5})));
+}
+
+TEST_F(RestoreTest, TakesTheHistoryAndTheUsageSnapshotsOfARemainingMember) {
+  const auto store_snapshot = [&](uint64_t down_bytes) {
+    UsageMap totals;
+    for (const uint32_t id : {1, 5000}) totals[BundleId{id}].set_down_bytes(down_bytes);
+    ledger_.now += std::chrono::days(1);
+    store_usage_snapshot(ledger_.get_client(), [&] { return totals; });
+    return absl::ToCivilDay(absl::FromUnixMicros(to_stored_time(ledger_.now)), absl::LocalTimeZone());
+  };
+  std::map<uint64_t, absl::CivilDay> dates{{100, store_snapshot(100)}};
+  back_up_ledger();
+  dates[200] = store_snapshot(200);
+  archive_usage_snapshots(ledger_.get_client(), restore_.archive);
+  dates[300] = store_snapshot(300);
+  apply_changes(ledger_.get_client(), {{.name = "farm", .is_suspended = true}});
+  restore_.ledgers.push_back(ledger_.copy_ledger());
+  replace_ledger();
+  std::vector<std::string> warnings;
+  for (const auto& [down_bytes, date] : dates)
+    EXPECT_EQ(
+        read_usage_snapshot(ledger_.get_client(), restore_.archive, date, warnings).at(BundleId{5000}).down_bytes(),
+        down_bytes);
+  EXPECT_THAT(ledger_.get_client().read_prefix(std::string(usage_chunk_prefix)), testing::IsEmpty());
+  const std::vector<provisioning::AuditRecord> changes = read_audit_log(ledger_.get_client(), "farm");
+  ASSERT_EQ(changes.size(), 2);
+  EXPECT_EQ(changes.back().actor(), "test");
+
+  restore_.archive.files.clear();
+  run_restore();
+  EXPECT_THAT(result_.merge.report.warnings(), Contains(HasSubstr("is lost")).Times(2));
+}
+
+TEST_F(RestoreTest, DropsTheRadiusAccountsOfTheBackup) {
+  for (const std::string& key : {radius::make_account_key(farm_id), radius::make_authorization_key(farm_id)})
+    ledger_.get_store().write_key(key, "");
+  back_up_ledger();
+  run_restore();
+  EXPECT_FALSE(result_.values.contains(radius::make_account_key(farm_id)));
+  EXPECT_TRUE(result_.values.contains(radius::make_authorization_key(farm_id)));
+}
+
+}  // namespace
+}  // namespace stackbond
