@@ -60,8 +60,8 @@ class Core {
           datagram && datagram->position ? size_t{to_underlying(datagram->position->bundle_id)} - 1 : SIZE_MAX;
       if (site_index < run_.plan.sites.size()) {
         write_core_datagram(*datagram, transport_, site_streams_[site_index % site_streams_.size()]);
-      } else if (datagram && parse_path_probe(datagram->packet)) {
-        send_packet(*datagram);
+      } else if (const auto probe = datagram ? parse_path_probe(datagram->packet) : std::nullopt) {
+        return_probe(*datagram, probe->destination);
       } else {
         ++statistics_[run_.options.id.index].malformed_datagram_count;
       }
@@ -94,6 +94,21 @@ class Core {
                                  : run_.options.id.index;
     if (index >= statistics_.size()) return;
     if (!parse_path_probe(datagram.packet)) ++statistics_[index].sent_packet_count;
+    send_to_gateway(datagram, index);
+  }
+
+  // A gateway's own address needs no announced route.
+  void return_probe(const GeneveDatagram& datagram, const IpAddress& destination) {
+    bool is_link_probe = false;
+    for (size_t index = 0; index < run_.deployment.get_gateway_count(); ++index) {
+      if (get_geneve_path(run_.deployment, index).local.address != destination) continue;
+      is_link_probe = true;
+      send_to_gateway(datagram, index);
+    }
+    if (!is_link_probe) send_packet(datagram);
+  }
+
+  void send_to_gateway(const GeneveDatagram& datagram, size_t index) {
     const SocketAddress gateway_address = get_geneve_path(run_.deployment, index).local;
     write_geneve_datagram(datagram, sender_.append_datagram({.remote = gateway_address}, get_geneve_size(datagram)));
   }

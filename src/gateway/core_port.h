@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <span>
+#include <string>
 
 #include "base/address.h"
 #include "base/bytes.h"
@@ -51,6 +52,11 @@ struct CoreDrops {
   friend bool operator==(const CoreDrops&, const CoreDrops&) = default;
 };
 
+struct RouteLoss {
+  TimePoint start_time;
+  TimePoint end_time;
+};
+
 // One thread's side of the connection to the core.
 class CorePort {
  public:
@@ -62,32 +68,34 @@ class CorePort {
   // Hands the packets to the kernel before it returns, keeping the order within each bundle, and sets each result.
   virtual void write_packets(std::span<CorePacket> packets, const WriteOptions& options) = 0;
 
-  // Sets the token of `probe` and writes it. It returns among the downstream packets of this port if the core routes
-  // its address to this gateway, whether or not a bundle has that address.
-  WriteResult write_probe(PathProbe probe, const WriteOptions& options) {
-    probe.token = get_probe_token();
-    const auto bytes = encode_path_probe(probe);
-    CorePacket packet{.packet = bytes};
+  // `probe` returns among the downstream packets of this port if it has the port's token and the core routes its
+  // destination to this gateway. A probe with another token arrives at the port of the thread of its shard.
+  WriteResult write_probe(const PathProbe& probe, const WriteOptions& options) {
+    std::array<uint8_t, max_packet_size> buffer;
+    CorePacket packet{.packet = encode_path_probe(probe, buffer)};
     write_packets({&packet, 1}, options);
     return packet.result;
   }
   // The kernel drops the earlier writes with a deadline that still wait in front of the deadline filter.
   virtual void cancel_waiting_writes() {}
-  // A secret that identifies the probes of this port.
-  [[nodiscard]] virtual uint64_t get_probe_token() const { return 0; }
+  // A secret that identifies the probes of this port. Without one, the port passes every probe.
+  [[nodiscard]] virtual std::optional<uint64_t> find_probe_token() const { return std::nullopt; }
   [[nodiscard]] virtual uint32_t get_router_count() const { return 1; }
+  [[nodiscard]] virtual std::string get_router_name(uint32_t router_index) const {
+    return std::to_string(router_index + 1);
+  }
   // Returns this host's address on its link to the router, if the router can send packets for it back to this port.
   [[nodiscard]] virtual std::optional<IpAddress> find_link_address(uint32_t /*router_index*/, bool /*is_ipv4*/) const {
     return std::nullopt;
   }
   // Returns whether BIRD's latest IPv4 default route uses only other routers. The router has failed, or is a backup.
   [[nodiscard]] virtual bool lacks_default_route(uint32_t /*router_index*/) const { return false; }
-  // Returns whether this host has a BGP session with another router, and not even a TCP connection for one with this.
-  [[nodiscard]] virtual bool lacks_bgp_session(uint32_t /*router_index*/) const { return false; }
   // Returns whether this host has had an IPv4 default route from BIRD, and has none now.
   [[nodiscard]] virtual bool has_lost_default_route() const { return false; }
   // Returns when an interface of this port last lacked its carrier, or distant_past.
   virtual TimePoint read_carrier_loss_time() { return distant_past; }
+  // Returns the latest interval in which this host's announced routes were missing from its kernel.
+  [[nodiscard]] virtual std::optional<RouteLoss> find_route_loss() const { return std::nullopt; }
 
   // Makes the downstream packets for `prefix` arrive at this port. The kernel drops those for any other address of the
   // pools. An addition replaces another bundle's or another port's entry for `prefix`, and a removal leaves it.

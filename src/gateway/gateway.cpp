@@ -44,8 +44,6 @@ class Gateway::Impl {
 
   void set_core_lag(Duration lag) { context_.core_lag = lag; }
 
-  void set_lacks_ipv6(bool lacks_ipv6) { context_.path.set_lacks_ipv6(lacks_ipv6); }
-
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
     set_time(now);
     const auto outgoing = context_.outgoing_streams.find(stream_id);
@@ -276,8 +274,6 @@ void Gateway::handle_core_packets(std::span<const ByteView> packets, ByteView ne
 void Gateway::count_core_drops(const CoreDrops& drops) { impl_->count_core_drops(drops); }
 
 void Gateway::set_core_lag(Duration lag) { impl_->set_core_lag(lag); }
-
-void Gateway::set_lacks_ipv6(bool lacks_ipv6) { impl_->set_lacks_ipv6(lacks_ipv6); }
 
 void Gateway::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
   impl_->handle_stream_data(stream_id, data, now);

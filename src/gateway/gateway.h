@@ -95,8 +95,6 @@ class Gateway {
   void count_core_drops(const CoreDrops& drops);
   // `lag` is at least the age of the oldest packet that waits at the core port. A handover and a shutdown wait for it.
   void set_core_lag(Duration lag);
-  // While the host cannot announce IPv6 routes, the gateway leaves its shards and standby roles to those that can.
-  void set_lacks_ipv6(bool lacks_ipv6);
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id);
   void handle_query(GatewayQuery query);

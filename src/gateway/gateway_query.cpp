@@ -15,7 +15,6 @@ void extend_status(const ShardContext& context, const std::map<ShardId, Shard>& 
   if (!context.directory.is_loaded()) status.set_is_ready(false);
   if (!context.store.has_quorum()) status.set_lacks_quorum(true);
   if (context.health.get_working_trunk_count() == 0) status.set_lacks_trunks(true);
-  if (context.path.lacks_ipv6()) status.set_lacks_ipv6(true);
   if (context.is_draining) status.set_is_draining(true);
   if (!context.is_draining) status.set_is_drained(false);
   for (const auto& [shard_id, shard] : shards) {

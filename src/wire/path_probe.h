@@ -1,6 +1,6 @@
 #pragma once
 
-// A full-size UDP packet that a gateway writes to the core, for an address that the core routes back to it.
+// A UDP packet that a gateway writes to the core, for an address that the core routes back to it.
 
 #include <array>
 #include <optional>
@@ -10,27 +10,30 @@
 
 namespace stackbond {
 
-// Both UDP ports.
+// The destination port.
 inline constexpr uint16_t path_probe_port = 4707;
+// Starts the payload, so that any gateway tells a probe from a subscriber's packet.
+inline constexpr uint64_t path_probe_marker = 0x9d53'6270'726f'6265;
+// Of the IP packet.
+inline constexpr uint16_t min_path_probe_size = 80;
 
 struct PathProbe {
-  // The destination.
-  IpAddress address;
-  // The first 8 bytes of the payload.
+  IpAddress destination;
+  // Identifies the sending thread.
   uint64_t token = 0;
   uint32_t shard_id = 0;
   uint64_t number = 0;
-  // By default it differs from `address` in the last bit, because some routers drop a packet with equal addresses.
-  // parse_path_probe() leaves it empty.
-  std::optional<IpAddress> source;
+  // It has the family of `destination`.
+  SocketAddress source;
+  // From min_path_probe_size to max_packet_size.
+  uint16_t size = max_packet_size;
 
   friend bool operator==(const PathProbe&, const PathProbe&) = default;
 };
 
-std::array<uint8_t, max_packet_size> encode_path_probe(const PathProbe& probe);
+// Returns the part of `buffer` that has the packet.
+ByteView encode_path_probe(const PathProbe& probe, std::array<uint8_t, max_packet_size>& buffer);
 // Returns nothing for any other packet. Anybody can send a probe, so the caller must check the token.
 std::optional<PathProbe> parse_path_probe(ByteView packet);
-// Returns nothing unless `packet` is an ICMP message that quotes an IPv4 probe.
-std::optional<uint64_t> read_quoted_probe_token(ByteView packet);
 
 }  // namespace stackbond

@@ -28,7 +28,9 @@ inline std::optional<std::string_view> find_unreadiness_cause(const management::
   if (!status.is_ready()) return "does not serve its shards yet";
   if (status.is_core_path_down()) return "has got none of its latest path probes back from the core";
   if (status.lacks_quorum()) return "does not reach the ledger, or the ledger has no quorum";
-  if (status.lacks_ipv6()) return "cannot announce IPv6 routes, because IPv6 is disabled on its announce_device";
+  // A gateway keeps its shards only if no other has IPv6, and must then serve their IPv4.
+  if (status.lacks_ipv6() && status.shards().empty())
+    return "has got none of its latest IPv6 path probes back from the core";
   return std::nullopt;
 }
 

@@ -16,6 +16,13 @@ enum class LinkKind : uint8_t { ip, ip_over_ipv6, tun, geneve, geneve_over_ipv6 
 Bytes make_udp_packet(std::string_view source, std::string_view destination, size_t size, uint8_t value = 0,
                       uint8_t traffic_class = 0);
 
+inline PathProbe make_probe(uint64_t token, std::string_view destination) {
+  PathProbe probe{IpAddress::parse(destination).value(), token, 4, 7};
+  probe.source = {probe.destination, 50000};
+  probe.source.address.bytes.back() ^= 1;
+  return probe;
+}
+
 // A gateway's host and a Linux router, joined by a veth pair with all its offloads. The core is the router itself, with
 // 198.18.0.1 and 2001:db8:ffff::1. Bundle 1 has 100.64.0.2 and 2001:db8:0:2::/64 on thread 0. Bundle 2 has 100.64.0.3
 // and the prefix 203.0.113.0/28 on thread 1.

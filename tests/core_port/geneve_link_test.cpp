@@ -74,7 +74,7 @@ TEST_P(GeneveLinkTest, KeepsTheOrderOfEachBundle) {
 }
 
 TEST_P(GeneveLinkTest, PadsAProbeToTheSizeOfTheLargestPacket) {
-  ports_->get_port(0).write_probe({.address = parse_address("100.64.0.1:7").address}, {});
+  ports_->get_port(0).write_probe(make_probe(0, "100.64.0.1"), {});
   const std::vector<StoredDatagram> datagrams = receive_datagrams(core_, 1);
   ASSERT_EQ(datagrams.size(), 1);
   EXPECT_EQ(datagrams[0].payload.size(), geneve_position_header_size + max_packet_size);

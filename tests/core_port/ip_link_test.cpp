@@ -129,7 +129,8 @@ TEST_F(IpLinkTest, ReturnsNoProbeWhileAnEarlierFilterBypassesTheDeadline) {
   open_ports(make_config(LinkKind::ip));
   CoreInterface& port = ports_->get_port(0);
   const auto exchange_probes = [&] {
-    for (int count = 0; count < 3; ++count) port.write_probe({parse_prefix("100.64.0.0/32").address}, {});
+    for (int count = 0; count < 3; ++count)
+      port.write_probe(make_probe(port.find_probe_token().value(), "100.64.0.0"), {});
     write_packet(make_udp_packet("100.64.0.3:7", "100.64.0.2:7", 100));
     return read_packets(1).size() - 1;
   };

@@ -155,17 +155,19 @@ TEST_P(RoutedPortTest, CarriesAPacketBetweenTwoSites) {
 TEST_P(RoutedPortTest, ReturnsAProbeToItsThread) {
   for (const char* address : {"100.64.0.0", "100.64.0.2", "2001:db8::"}) {
     CoreInterface& port = ports_->get_port(1);
-    const PathProbe probe{IpAddress::parse(address).value_or(IpAddress{}), port.get_probe_token(), 4, 7};
+    const PathProbe probe = make_probe(port.find_probe_token().value(), address);
     EXPECT_EQ(port.write_probe(probe, {}), WriteResult::written);
     EXPECT_EQ(parse_path_probe(read_packets(1, 1).at(0)), probe);
   }
 }
 
-TEST_P(RoutedPortTest, DropsAProbeWithAnotherToken) {
-  const PathProbe probe{parse_prefix("100.64.0.0/32").address, 1, 3, 7};
-  write_packet(encode_path_probe(probe));
-  EXPECT_THAT(read_packets(1), testing::IsEmpty());
-  EXPECT_EQ(drops_[0].flood_count, 1);
+TEST_P(RoutedPortTest, PassesAProbeWithAnotherTokenToTheThreadOfItsShard) {
+  PathProbe probe = make_probe(1, "100.64.0.0");
+  for (probe.shard_id = 2; probe.shard_id < 4; ++probe.shard_id) {
+    EXPECT_EQ(ports_->get_port(0).write_probe(probe, {}), WriteResult::written);
+    EXPECT_EQ(parse_path_probe(read_packets(1, probe.shard_id % 2).at(0)), probe);
+  }
+  EXPECT_EQ(drops_[0].flood_count, 0);
 }
 
 TEST_P(RoutedPortTest, DropsWhatIsWrittenAfterTheDeadline) {
@@ -235,7 +237,7 @@ TEST_P(RoutedPortTest, CountsEachPacketThatFindsTheRingFullAndLetsProbesPass) {
   CoreInterface& port = ports_->get_port(0);
   port.set_packet_rate_limit(BundleId{1}, 1'000'000'000);
   send_datagrams("100.64.0.2:7", packet_count, 1200);
-  port.write_probe({parse_prefix("100.64.0.0/32").address}, {});
+  port.write_probe(make_probe(port.find_probe_token().value(), "100.64.0.0"), {});
   const std::vector<Bytes> packets = read_packets(packet_count + 1);
   EXPECT_TRUE(parse_path_probe(packets.at(0)));
   EXPECT_GT(drops_[1].overflow_count, 0);

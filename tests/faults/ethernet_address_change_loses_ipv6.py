@@ -8,7 +8,7 @@ neighbour entries expire. The script sends IPv4 and IPv6 packets downstream. --c
 import sys
 
 from fixture.recorded_group import Deployment, record_trigger
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.system import run_command
 
 HAS_FIREWALL = "--firewall" in sys.argv
@@ -43,4 +43,4 @@ def check_promise():
     return max(stalls) <= MAX_STALL_S, format_result(f"IPv4 and IPv6 stalls of at most {MAX_STALL_S} s", stalls)
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

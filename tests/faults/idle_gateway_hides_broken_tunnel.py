@@ -6,7 +6,7 @@ the drain ends. --control leaves the tunnel up.
 """
 
 from fixture.idle_gateway import IdleGatewayGroup
-from fixture.runner import Expected, run_test
+from fixture.runner import run_test
 from fixture.system import run_command
 
 
@@ -16,4 +16,4 @@ def check_promise():
     return group.check_lasting_failure(lambda: run_command(f"ip link set {device} down", "router-1"))
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

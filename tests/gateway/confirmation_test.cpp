@@ -63,10 +63,10 @@ TEST_F(ConfirmationTest, HandoverOnABrokenPathCancelsTheWaitingWrites) {
 }
 
 TEST_F(ConfirmationTest, PacketsWaitUntilThePathAcceptsTheirSource) {
-  core_.rejected_source = get_address(1);
+  core_.unrouted_block = {first_shard, {get_address(0), 24}};
   forwarder_.get_path_monitor().probe_sources(first_shard, std::array{IpPrefix{get_address(0), 24}});
   send_every_millisecond(300ms);
-  core_.rejected_source.reset();
+  core_.unrouted_block.reset();
   run_for(100ms);
   expect_conservation();
   EXPECT_EQ(core_.received[1].size(), 300);
@@ -121,7 +121,7 @@ TEST_P(CoreOutageTest, NoPacketThatMissedTheCoreCountsAsDelivered) {
   expect_conservation();
   EXPECT_LT(core_.received[1].size(), owned_[1].next_sequence);
   // The later packets have waited for the path.
-  EXPECT_LE(count_unconfirmed(), PathMonitor::suspicion_interval_count * PathMonitor::probe_interval / 1ms + 5);
+  EXPECT_LE(count_unconfirmed(), WriteConfirmer::max_reordering / 1ms + 5);
 }
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, CoreOutageTest, testing::Values(2, 40, 500, 6000));
@@ -226,27 +226,6 @@ TEST_F(ConfirmationTest, SiteCannotLoseMorePacketsThanItCanSend) {
   run_for(10ms);
   EXPECT_EQ(owned_[1].settled_below, far_sequence + 5000);
   EXPECT_EQ(report_counters().up().lost_packets(), 5000);
-}
-
-TEST(PathMonitorTest, KeepsThePreviousAddressUntilTheRouterInUseHasTheNewRoute) {
-  BufferedCorePort core_port;
-  core_port.router_count = 2;
-  SeededRandom random(3);
-  PathMonitor path(core_port, random);
-  TimePoint now{1s};
-  const auto exchange_probes = [&] {
-    for (int round = 0; round < 8; ++round) {
-      path.poll(now += PathMonitor::probe_interval);
-      for (const Bytes& probe : std::exchange(core_port.probes, {})) path.handle_packet(probe);
-    }
-  };
-  path.set_address(IpAddress::from_ipv4(1), ShardId{1});
-  exchange_probes();
-  core_port.foreign_routes.emplace(0, IpAddress::from_ipv4(2));
-  path.set_address(IpAddress::from_ipv4(2), ShardId{1});
-  exchange_probes();
-  EXPECT_TRUE(path.is_usable());
-  EXPECT_EQ(path.get_path_index(), 0);
 }
 
 }  // namespace

@@ -23,7 +23,10 @@ class ForwarderTest : public testing::Test {
         packet.result = WriteResult::written;
         if (!is_connected || failed_router == options.path_index % 2) continue;
         if (options.deadline <= filter_time) continue;
-        if (rejected_source && read_ip_source(packet.packet) == rejected_source) continue;
+        const auto is_unrouted = [&](const std::optional<IpAddress>& address) {
+          return unrouted_block && address && unrouted_block->contains(address->to_ipv4());
+        };
+        if (is_unrouted(read_ip_source(packet.packet)) || is_unrouted(read_ip_destination(packet.packet))) continue;
         if (packet.bundle_id == BundleId{}) probes.emplace_back(packet.packet.begin(), packet.packet.end());
         if (packet.bundle_id != BundleId{}) received[to_underlying(packet.bundle_id)].push_back(packet.sequence);
       }
@@ -36,7 +39,8 @@ class ForwarderTest : public testing::Test {
     // When the writes reach the deadline filter, which drops them without a report.
     TimePoint filter_time = distant_past;
     std::optional<uint32_t> failed_router;
-    std::optional<IpAddress> rejected_source;
+    // A reverse path check drops the packets from it.
+    std::optional<PoolBlock> unrouted_block;
     int cancellation_count = 0;
     std::vector<Bytes> probes;
     std::map<uint32_t, std::vector<SequenceNumber>> received;

@@ -102,7 +102,8 @@ void GatewayGroup::Node::run_step() {
 void GatewayGroup::Node::poll_gateway() {
   if (!has_core_link) core_port.probes.clear();
   std::erase_if(core_port.probes, [this](const Bytes& probe) {
-    return group_.unrouted_block && group_.unrouted_block->contains(parse_path_probe(probe).value().address.to_ipv4());
+    return group_.unrouted_block &&
+           group_.unrouted_block->contains(parse_path_probe(probe).value().destination.to_ipv4());
   });
   core_port.return_probes(*gateway);
   gateway->poll(group_.now);
@@ -118,9 +119,11 @@ GatewayGroup::~GatewayGroup() {
   for (const auto& node : nodes_) node->gateway.reset();
 }
 
-void GatewayGroup::add_pool(const char* ipv4_prefix, uint16_t gateway_id, uint32_t shard_count) {
+void GatewayGroup::add_pool(const char* ipv4_prefix, uint16_t gateway_id, uint32_t shard_count,
+                            const char* ipv6_prefix) {
   ledger::PoolRecord pool;
   pool.set_ipv4_prefix(ipv4_prefix);
+  pool.set_ipv6_prefix(ipv6_prefix);
   pool.set_gateway_id(gateway_id);
   pool.set_shard_count(shard_count);
   store.write_key(fmt::format("{}{}", pool_prefix, pool_count_++), pool.SerializeAsString());

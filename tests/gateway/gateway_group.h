@@ -71,7 +71,7 @@ class GatewayGroup {
 
   ~GatewayGroup();
 
-  void add_pool(const char* ipv4_prefix, uint16_t gateway_id, uint32_t shard_count = 0);
+  void add_pool(const char* ipv4_prefix, uint16_t gateway_id, uint32_t shard_count = 0, const char* ipv6_prefix = "");
   void write_subscriber(BundleId id, const ledger::BundleRecord& record);
   // Replaces an earlier process with `gateway_id`. Returns the first thread.
   Node& start_gateway(uint16_t gateway_id, const std::string& host = "", uint32_t thread_count = 1);

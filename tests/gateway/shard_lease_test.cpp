@@ -169,12 +169,12 @@ TEST_F(ShardLeaseTest, DrainingHolderReplacesAStandbyWithoutACorePath) {
 }
 
 TEST_F(ShardLeaseTest, DrainingHolderWaitsForASlowRouteOfItsStandby) {
-  standby->has_core_link = false;
+  standby->core_port.lacks_routes = true;
   group.run_for(200ms);
   group.store.write_key(make_drain_key(GatewayId{1}), "");
   group.run_for(1900ms);
   EXPECT_EQ(group.read_shard().standby_id(), to_underlying(standby->options.gateway_id));
-  standby->has_core_link = true;
+  standby->core_port.lacks_routes = false;
   group.run_for(1s);
   EXPECT_TRUE(is_serving(*standby));
 }
@@ -195,30 +195,6 @@ TEST_F(ShardLeaseTest, ReplacedStandbyWithoutTheLedgerWithdrawsAllRoutes) {
   group.run_for(2s);
   EXPECT_THAT(standby->routes.backup, testing::IsEmpty());
   EXPECT_THAT(other->routes.backup, testing::Contains(*IpPrefix::parse("100.64.0.0/16")));
-}
-
-TEST_F(ShardLeaseTest, PlannedHandoverWaitsUntilARouterHasAppliedTheStandbysWithdrawal) {
-  interrupt_standby_role();
-  group.store.write_key(make_drain_key(GatewayId{1}), "");
-  group.run_for(1600ms);
-  // The router applies the withdrawal and the announcement 1.9 s late.
-  standby->has_core_link = false;
-  group.run_for(400ms);
-  EXPECT_TRUE(is_serving(holder));
-  standby->has_core_link = true;
-  group.run_for(500ms);
-  EXPECT_TRUE(is_serving(*standby));
-}
-
-TEST_F(ShardLeaseTest, PlannedHandoverWaitsForTheWithdrawalOfTheStandbysEarlierProcess) {
-  standby->gateway.reset();
-  standby = &group.start_gateway(to_underlying(standby->options.gateway_id));
-  group.run_for(600ms);
-  group.store.write_key(make_drain_key(GatewayId{1}), "");
-  group.run_for(1400ms);
-  EXPECT_TRUE(is_serving(holder));
-  group.run_for(500ms);
-  EXPECT_TRUE(is_serving(*standby));
 }
 
 TEST_F(ShardLeaseTest, HolderWithoutAPathDoesNotWaitForTheStandbysWithdrawal) {
@@ -298,13 +274,14 @@ TEST_F(ShardLeaseTest, PathFailureExpiresOnlyInAGatewayWithoutARole) {
 }
 
 TEST_F(ShardLeaseTest, PathFailureOfAGatewayWithoutARoleLastsUntilItsDefaultRouteReturns) {
-  standby->has_core_link = false;
+  standby->core_port.lacks_routes = true;
   standby->core_port.is_default_route_lost = true;
   group.run_for(2s);
   group.store.write_key(make_drain_key(standby->options.gateway_id), "");
   group.run_for(15s);
   EXPECT_TRUE(group.query_gateway(*standby, {}).gateway().is_core_path_down());
   standby->core_port.is_default_route_lost = false;
+  group.run_for(50ms);
   EXPECT_FALSE(group.query_gateway(*standby, {}).gateway().is_core_path_down());
 }
 

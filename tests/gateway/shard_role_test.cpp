@@ -3,7 +3,6 @@
 #include "gateway/shard/standby_records.h"
 #include "ledger/keys.h"
 #include "tests/gateway/gateway_group.h"
-#include "wire/readiness.h"
 
 namespace stackbond {
 namespace {
@@ -208,42 +207,6 @@ TEST_F(ShardRoleTest, HolderWithoutACorePathYieldsUntilItsPathReturns) {
   first.has_core_link = true;
   group.run_for(1s);
   EXPECT_EQ(group.read_shard().holder_id(), 1);
-}
-
-TEST_F(ShardRoleTest, HolderWithoutIpv6YieldsUntilIpv6Returns) {
-  // No planned handover starts just after the start of the standby.
-  group.run_for(500ms);
-  first.gateway->set_lacks_ipv6(true);
-  EXPECT_LT(measure_until_serving(second), 500ms);
-  group.take_transcript();
-  group.run_for(10s);
-  EXPECT_THAT(group.take_transcript(), ElementsAre("1 standby"));
-  EXPECT_TRUE(find_unreadiness_cause(group.query_gateway(first, {}).gateway()));
-  first.gateway->set_lacks_ipv6(false);
-  EXPECT_LT(measure_until_serving(first), 1s);
-}
-
-TEST_F(ShardRoleTest, GatewaysWithoutIpv6MoveNothingUntilADrain) {
-  second.gateway->set_lacks_ipv6(true);
-  group.run_for(100ms);
-  first.gateway->set_lacks_ipv6(true);
-  group.run_for(10s);
-  EXPECT_THAT(group.take_transcript(), IsEmpty());
-  group.store.write_key(make_drain_key(GatewayId{1}), "");
-  EXPECT_LT(measure_until_serving(second), 500ms);
-}
-
-TEST_F(ShardRoleTest, ThirdGatewayReplacesHolderAndStandbyWithoutIpv6) {
-  GatewayGroup::Node& third = group.start_gateway(3);
-  group.run_for(5s);
-  const bool is_second_standby = group.read_shard().standby_id() == 2;
-  first.gateway->set_lacks_ipv6(true);
-  (is_second_standby ? second : third).gateway->set_lacks_ipv6(true);
-  EXPECT_LT(measure_until_serving(is_second_standby ? third : second), 3s);
-  group.run_for(5s);
-  group.take_transcript();
-  group.run_for(10s);
-  EXPECT_THAT(group.take_transcript(), IsEmpty());
 }
 
 TEST_F(ShardRoleTest, FailureOfTheRouterMovesNothing) {
@@ -680,7 +643,13 @@ TEST(ShardGroupTest, GatewayWithoutACorePathHasNoRoleUntilThePathReturns) {
   const std::map<uint32_t, int> initial_counts = count_shards_by_holder(group, 8);
   first.has_core_link = false;
   group.run_for(3s);
-  EXPECT_THAT(count_shards_by_holder(group, 8), testing::Not(testing::Contains(testing::Key(1))));
+  for (uint16_t id = 1; id <= 8; ++id) {
+    const ledger::ShardRecord record = group.read_shard(id);
+    EXPECT_THAT((std::array{record.holder_id(), record.standby_id()}), UnorderedElementsAre(2, 3));
+  }
+  group.take_transcript();
+  group.run_for(40s);
+  EXPECT_THAT(group.take_transcript(), IsEmpty());
   first.has_core_link = true;
   group.run_for(5s);
   EXPECT_EQ(count_shards_by_holder(group, 8), initial_counts);

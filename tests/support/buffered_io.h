@@ -43,6 +43,11 @@ struct BufferedDatagrams final : DatagramSender {
 
 struct BufferedCorePort final : CorePort {
   [[nodiscard]] uint32_t get_router_count() const override { return router_count; }
+  static IpAddress get_link_address(bool is_ipv4) { return IpAddress::parse(is_ipv4 ? "10.0.0.1" : "fd00::1").value(); }
+  [[nodiscard]] std::optional<IpAddress> find_link_address(uint32_t /*router_index*/, bool is_ipv4) const override {
+    return get_link_address(is_ipv4);
+  }
+  [[nodiscard]] std::optional<RouteLoss> find_route_loss() const override { return route_loss; }
   TimePoint read_carrier_loss_time() override { return carrier_loss_time; }
 
   void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override {
@@ -50,7 +55,9 @@ struct BufferedCorePort final : CorePort {
     for (CorePacket& packet : packets) {
       if (packet.bundle_id == BundleId{}) {
         packet.result = WriteResult::written;
-        const IpAddress address = parse_path_probe(packet.packet).value_or(PathProbe{}).address;
+        const IpAddress address = parse_path_probe(packet.packet).value_or(PathProbe{}).destination;
+        if ((drops_ipv6 && !address.is_ipv4()) || (lacks_routes && address != get_link_address(address.is_ipv4())))
+          continue;
         if (failed_router_indexes.contains(router_index) || foreign_routes.contains({router_index, address})) continue;
         probes.emplace_back(packet.packet.begin(), packet.packet.end());
         continue;
@@ -69,19 +76,19 @@ struct BufferedCorePort final : CorePort {
   }
   [[nodiscard]] bool has_lost_default_route() const override { return is_default_route_lost; }
   [[nodiscard]] bool lacks_default_route(uint32_t router_index) const override {
-    return router_index == backup_router_index || lacks_bgp_session(router_index);
-  }
-  [[nodiscard]] bool lacks_bgp_session(uint32_t router_index) const override {
     return router_index == sessionless_router_index;
   }
 
   uint32_t router_count = 1;
   std::optional<uint32_t> sessionless_router_index;
-  std::optional<uint32_t> backup_router_index;
   bool is_default_route_lost = false;
   TimePoint carrier_loss_time = distant_past;
+  std::optional<RouteLoss> route_loss;
   // These routers return no probe.
   std::set<uint32_t> failed_router_indexes;
+  bool drops_ipv6 = false;
+  // Only link probes return.
+  bool lacks_routes = false;
   // Each is a router's index and an address that it sends to another gateway.
   std::set<std::pair<uint32_t, IpAddress>> foreign_routes;
   std::vector<Bytes> probes;

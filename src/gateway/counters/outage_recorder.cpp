@@ -1,39 +1,20 @@
 #include "gateway/counters/outage_recorder.h"
 
+#include "gateway/counters/outage_list.h"
+
 namespace stackbond {
 namespace {
 
-// How long a new holder waits for the last router to send it the shard's packets.
-constexpr Duration max_route_delay = timing::resume_limit;
-// Just below BFD's timeout, for which the core waits if the previous holder's link fails during a handover.
-constexpr Duration max_handover_route_delay = 175ms;
 constexpr Duration max_vote_delay = timing::stall_timeout;
 // Without an owner's copy, a lost packet that was pending in the replica can be taken for a later, delivered one. It
 // had waited in the owner's queue for up to 3 s, and for a checkpoint.
 constexpr Duration max_pending_age = 3s + trunk::checkpoint_interval;
-// The watchdog may have withdrawn the routes of a thread that has read no probe for this long.
+// The watchdog may have withdrawn the routes of a thread that has sent no probe for this long.
 constexpr Duration max_probe_silence = standby::lease_duration - timing::heartbeat_interval;
 // Bounds the commits that a lossy link causes.
 constexpr Duration min_commit_interval = timing::stall_timeout;
-constexpr int max_outage_count = 8;
-
-// Extends an overlapping outage of the same gateway, or adds one. Returns false if `record` already covers `outage`.
-bool merge_outage(const ledger::ShardOutage& outage, ledger::ShardRecord& record) {
-  auto& outages = *record.mutable_outages();
-  for (ledger::ShardOutage& listed : outages) {
-    if (listed.gateway_id() != outage.gateway_id() || listed.start_unix_ms() > outage.end_unix_ms() ||
-        listed.end_unix_ms() < outage.start_unix_ms()) {
-      continue;
-    }
-    if (listed.start_unix_ms() <= outage.start_unix_ms() && listed.end_unix_ms() >= outage.end_unix_ms()) return false;
-    listed.set_start_unix_ms(std::min(listed.start_unix_ms(), outage.start_unix_ms()));
-    listed.set_end_unix_ms(std::max(listed.end_unix_ms(), outage.end_unix_ms()));
-    return true;
-  }
-  if (outages.size() >= max_outage_count) outages.erase(outages.begin());
-  *outages.Add() = outage;
-  return true;
-}
+// A busy host pauses often, and loses no packet by that.
+constexpr Duration min_pause_commit_interval = 10 * min_commit_interval;
 
 ledger::ShardOutage extend_outage(ledger::ShardOutage outage, Duration earlier_duration) {
   outage.set_start_unix_ms(std::max<int64_t>(outage.start_unix_ms() - earlier_duration / 1ms, 0));
@@ -62,109 +43,153 @@ OutageRecorder::OutageRecorder(ShardState& shard, GatewayId previous_holder_id, 
     : shard_(shard),
       previous_holder_id_(previous_holder_id),
       start_time_(shard.context.now),
-      has_takeover_outage_(has_takeover_outage),
-      probe_return_time_(start_time_),
-      collected_time_(start_time_) {
-  (previous_holder_id == GatewayId{} && !has_takeover_outage ? shard.accounted_time : takeover_time_) = start_time_;
+      phase_(has_takeover_outage ? Phase::takeover : Phase::handover) {
+  if (previous_holder_id == GatewayId{} && !has_takeover_outage) {
+    phase_ = Phase::first_start;
+    shard.accounted_time = start_time_;
+  }
   if (shard.record.get_record().source() == ledger::ShardRecord::REPLICA)
     shard.accounted_time = limit_to_witness_times(shard, shard.accounted_time);
 }
 
+void OutageRecorder::start_takeover_outage() {
+  add_outage(previous_holder_id_, find_takeover_outage_start(), shard_.context.now);
+}
+
 void OutageRecorder::update(bool is_forwarding, bool is_preferred) {
+  const TimePoint now = shard_.context.now;
   if (!is_preferred) {
-    preference_loss_time_ = std::min(preference_loss_time_, shard_.context.now);
+    preference_loss_time_ = std::min(preference_loss_time_, now);
   } else if (const TimePoint time = std::exchange(preference_loss_time_, no_deadline); time != no_deadline) {
     // The core may have sent the packets to a gateway that has failed with its counts.
-    add_outage(shard_.get_self_id(), shard_.context.options.convert_to_unix_ms(time),
-               shard_.context.now + standby::core_port_delay);
+    add_outage(shard_.get_self_id(), to_unix_ms(time), now + standby::core_port_delay);
   }
-  if (is_awaiting_route()) finish_takeover_outage();
-  if (is_awaiting_route()) return;
-  collect_link_outages();
+  // The routers may lack the routes for less than a probe interval. The gap of a longer loss extends this outage.
+  const std::optional<RouteLoss> loss = shard_.context.core_port.find_route_loss();
+  if (loss && loss->end_time > route_loss_time_) {
+    route_loss_time_ = loss->end_time;
+    add_outage(shard_.get_self_id(), to_unix_ms(std::max(loss->start_time, start_time_)),
+               loss->end_time + timing::heartbeat_interval);
+  }
+  ShardProbes& probes = shard_.context.path.get_shard_probes(shard_.id);
+  open_gap_time_ = probes.has_open_gap() ? std::min(open_gap_time_, now) : no_deadline;
+  if (probes.get_covered_time() == distant_past) return;
+  if (phase_ == Phase::takeover && now < start_time_ + max_vote_delay && find_takeover_outage_start() == 0) return;
+  const std::vector<ProbeGap> gaps = probes.take_gaps();
+  // The probes have run since this gateway's previous tenure.
+  if (phase_ != Phase::serving && (gaps.empty() || gaps.front().start_time != distant_past))
+    finish_first_gap({distant_past, shard_.accounted_time == distant_past || phase_ == Phase::takeover
+                                        ? start_time_
+                                        : shard_.accounted_time});
+  for (const ProbeGap& gap : gaps) {
+    gap_end_time_ = std::max(gap_end_time_, gap.end_time);
+    if (phase_ != Phase::serving) {
+      finish_first_gap(gap);
+    } else if (gap.end_time > shard_.accounted_time) {
+      record_gap(shard_.get_self_id(), gap);
+    }
+  }
   if (takeover_outage_ && shard_.replicator.get_fence().take_owner_copy_loss()) {
     pending_outages_.push_back(extend_outage(*takeover_outage_, max_copy_age + max_pending_age));
     takeover_outage_.reset();
   }
-  if (pending_outages_.empty() && !is_forwarding && is_preferred) shard_.accounted_time = probe_return_time_;
-}
-
-void OutageRecorder::commit_outages() {
-  const ShardContext& context = shard_.context;
-  if (pending_outages_.empty() || !context.store.has_quorum()) return;
-  if (context.now < next_commit_time_ && checked_revision_ == shard_.record.get_revision()) return;
-  checked_revision_ = shard_.record.get_revision();
-  ledger::ShardRecord record = shard_.record.get_record();
-  std::erase_if(pending_outages_, [&](const ledger::ShardOutage& outage) { return !merge_outage(outage, record); });
-  if (pending_outages_.empty() || context.now < next_commit_time_) return;
-  next_commit_time_ = context.now + min_commit_interval;
-  shard_.record.commit_record(record);
-}
-
-void OutageRecorder::finish_takeover_outage() {
-  ShardContext& context = shard_.context;
-  // A route that worked earlier may have failed since.
-  if (context.path.get_stable_quality() == PathQuality::none) {
-    takeover_time_ = context.now;
-    return;
+  // The gap may turn out to have begun before the latest complete round.
+  if (probes.has_open_gap()) {
+    shard_.accounted_time = std::min(shard_.accounted_time, probes.get_open_gap_start());
+  } else if (pending_outages_.empty() && !is_forwarding && is_preferred) {
+    shard_.accounted_time = std::max(shard_.accounted_time, probes.get_covered_time());
   }
-  const TimePoint deadline = takeover_time_ + max_route_delay;
-  const TimePoint end_time = std::max(min_end_time_, context.path.find_route_change_time(shard_.id).value_or(deadline));
-  if (context.now < end_time) return;
-  const int64_t start_unix_ms = find_takeover_outage_start();
-  if (start_unix_ms == 0 && context.now < takeover_time_ + max_vote_delay) return;
-  // No probe tests the link of a gateway that only forwards.
-  if (has_takeover_outage_ || end_time > shard_.accounted_time + max_handover_route_delay)
-    add_outage(previous_holder_id_, start_unix_ms, end_time);
-  if (has_takeover_outage_) takeover_outage_ = pending_outages_.back();
-  if (has_takeover_outage_ && shard_.record.get_record().source() == ledger::ShardRecord::LEDGER)
-    pending_outages_.push_back(extend_outage(pending_outages_.back(), max_copy_age));
-  // The route may have changed before this gateway began to serve.
-  if (end_time < start_time_) start_time_ = collected_time_ = end_time;
-  takeover_time_ = no_deadline;
-  probe_return_time_ = context.forwarder.get_last_probe_return_time();
+}
+
+void OutageRecorder::finish_first_gap(const ProbeGap& gap) {
+  gap_end_time_ = gap.end_time;
+  const Phase phase = std::exchange(phase_, Phase::serving);
+  if (phase == Phase::handover && shard_.accounted_time != distant_past) {
+    if (gap.end_time > shard_.accounted_time)
+      record_gap(previous_holder_id_, {shard_.accounted_time, gap.end_time, gap.has_loss});
+  } else if (phase != Phase::first_start) {
+    add_outage(previous_holder_id_, find_takeover_outage_start(),
+               gap.end_time + shard_.context.path.get_round_trip_time());
+    takeover_outage_ = pending_outages_.back();
+    if (shard_.record.get_record().source() == ledger::ShardRecord::LEDGER)
+      pending_outages_.push_back(extend_outage(pending_outages_.back(), max_copy_age));
+  }
+}
+
+// A stalled thread sends no probe, so only the carrier shows a failure within the stall.
+void OutageRecorder::record_gap(GatewayId gateway_id, const ProbeGap& gap) {
+  const ShardContext& context = shard_.context;
+  const Duration duration = gap.end_time - gap.start_time;
+  if (gap.has_loss || duration > max_probe_silence || context.core_port.read_carrier_loss_time() > gap.start_time) {
+    // The probes that ended the gap have reached the routers after their send time.
+    add_outage(gateway_id, to_unix_ms(gap.start_time), gap.end_time + context.path.get_round_trip_time());
+  } else if (duration > max_unlisted_gap) {
+    pending_pause_duration_ += duration;
+  }
 }
 
 // Only a replica comes with that time. Otherwise the witnesses know it, unless they have restarted.
 int64_t OutageRecorder::find_takeover_outage_start() const {
-  if (shard_.record.get_record().source() != ledger::ShardRecord::LEDGER && shard_.accounted_time != distant_past) {
-    return shard_.context.options.convert_to_unix_ms(shard_.accounted_time);
-  }
+  if (shard_.record.get_record().source() != ledger::ShardRecord::LEDGER && shard_.accounted_time != distant_past)
+    return to_unix_ms(shard_.accounted_time);
   uint64_t unix_ms = 0;
   for (const ServerId id : shard_.context.witnesses.get_responsive_ids())
     unix_ms = std::max(unix_ms, shard_.get_vote(id).accounted_unix_ms);
   return static_cast<int64_t>(unix_ms);
 }
 
-void OutageRecorder::collect_link_outages() {
-  const PathMonitor& path = shard_.context.forwarder.get_path_monitor();
-  const auto& to_unix_ms = shard_.context.options.convert_to_unix_ms;
-  const TimePoint return_time = std::max(probe_return_time_, path.get_last_return_time());
-  const Duration silence = return_time - probe_return_time_;
-  // A stalled thread sends no probe, so only the carrier shows a failure within the stall.
-  const bool has_lost_carrier = silence > 2 * PathMonitor::probe_interval &&
-                                shard_.context.core_port.read_carrier_loss_time() > probe_return_time_;
-  if (silence > max_probe_silence || has_lost_carrier)
-    add_outage(shard_.get_self_id(), to_unix_ms(probe_return_time_), return_time);
-  probe_return_time_ = return_time;
-  const std::deque<RouterProbes::Gap>& gaps = path.get_link_gaps();
-  if (gaps.empty() || gaps.back().end_time <= collected_time_) return;
-  for (const auto& [start_time, end_time] : gaps) {
-    if (end_time <= collected_time_) continue;
-    // The probe that ended the gap may be a later one of the round that started at `end_time`.
-    add_outage(shard_.get_self_id(), to_unix_ms(std::max(start_time, start_time_)),
-               std::min(end_time + PathMonitor::probe_interval, shard_.context.now));
-  }
-  collected_time_ = gaps.back().end_time;
-}
-
 void OutageRecorder::add_outage(GatewayId gateway_id, int64_t start_unix_ms, TimePoint end_time) {
-  const GatewayOptions& options = shard_.context.options;
   if (std::ssize(pending_outages_) < max_outage_count) {
     ledger::ShardOutage& outage = pending_outages_.emplace_back();
     outage.set_gateway_id(to_underlying(gateway_id));
     outage.set_start_unix_ms(start_unix_ms);
   }
-  pending_outages_.back().set_end_unix_ms(std::max(start_unix_ms, options.convert_to_unix_ms(end_time)));
+  ledger::ShardOutage& outage = pending_outages_.back();
+  outage.set_end_unix_ms(std::max({outage.end_unix_ms(), start_unix_ms, to_unix_ms(end_time)}));
+}
+
+// A short gap needs one commit instead of two. A new shard loses nothing before it has a subscriber.
+std::optional<ledger::ShardOutage> OutageRecorder::find_open_outage() const {
+  const ShardContext& context = shard_.context;
+  if (open_gap_time_ > context.now - min_commit_interval) return std::nullopt;
+  if (phase_ == Phase::first_start && shard_.replicator.get_fence().get_bundle_count() == 0) return std::nullopt;
+  const bool is_own = phase_ == Phase::serving || phase_ == Phase::first_start;
+  const TimePoint gap_start_time = context.path.get_shard_probes(shard_.id).get_open_gap_start();
+  ledger::ShardOutage outage;
+  outage.set_gateway_id(to_underlying(is_own ? shard_.get_self_id() : previous_holder_id_));
+  outage.set_start_unix_ms(is_own ? to_unix_ms(phase_ == Phase::serving ? gap_start_time : start_time_)
+                                  : find_takeover_outage_start());
+  outage.set_end_unix_ms(std::max(outage.start_unix_ms(), to_unix_ms(context.now)));
+  outage.set_is_open(true);
+  return outage;
+}
+
+void OutageRecorder::commit_outages() {
+  const ShardContext& context = shard_.context;
+  const ledger::ShardRecord& current = shard_.record.get_record();
+  if (const auto [duration, total_ms] = std::exchange(proposed_pauses_, {}); current.unobserved_ms() >= total_ms)
+    pending_pause_duration_ -= duration;
+  const bool is_listed_as_open = has_open_outage(current);
+  const std::optional<ledger::ShardOutage> open_outage = is_listed_as_open ? std::nullopt : find_open_outage();
+  const bool has_ended = is_listed_as_open && phase_ == Phase::serving && open_gap_time_ == no_deadline;
+  const bool is_pause_due = pending_pause_duration_ > 0s && context.now >= next_pause_commit_time_;
+  if ((pending_outages_.empty() && !open_outage && !has_ended && !is_pause_due) || !context.store.has_quorum()) return;
+  if (context.now < next_commit_time_ && checked_revision_ == shard_.record.get_revision()) return;
+  checked_revision_ = shard_.record.get_revision();
+  ledger::ShardRecord record = current;
+  std::erase_if(pending_outages_, [&](const ledger::ShardOutage& outage) { return !merge_outage(outage, record); });
+  if ((pending_outages_.empty() && !open_outage && !has_ended && !is_pause_due) || context.now < next_commit_time_)
+    return;
+  if (has_ended) close_outage(to_unix_ms(gap_end_time_), record);
+  if (open_outage) merge_outage(*open_outage, record);
+  if (pending_pause_duration_ > 0s) {
+    record.set_unobserved_ms(record.unobserved_ms() +
+                             std::chrono::ceil<std::chrono::milliseconds>(pending_pause_duration_).count());
+    proposed_pauses_ = {pending_pause_duration_, record.unobserved_ms()};
+    next_pause_commit_time_ = context.now + min_pause_commit_interval;
+  }
+  next_commit_time_ = context.now + min_commit_interval;
+  shard_.record.commit_record(record);
 }
 
 }  // namespace stackbond

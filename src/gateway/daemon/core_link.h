@@ -29,7 +29,11 @@ class CoreLink {
                              const WriteOptions& options) = 0;
   [[nodiscard]] virtual uint32_t get_router_count() const { return 1; }
   [[nodiscard]] virtual bool lacks_default_route(uint32_t /*router_index*/) const { return false; }
-  [[nodiscard]] virtual bool lacks_bgp_session(uint32_t /*router_index*/) const { return false; }
+  [[nodiscard]] virtual std::string get_router_name(uint32_t router_index) const = 0;
+  // Returns this host's address toward the router, if probes to it reach the programs.
+  [[nodiscard]] virtual std::optional<IpAddress> find_local_address(uint32_t /*router_index*/) const {
+    return std::nullopt;
+  }
   [[nodiscard]] bool has_lost_default_route() const { return has_lost_default_route_; }
   // These two have the latest result of find_silent_drop_cause(). They are thread-safe.
   [[nodiscard]] bool may_drop_silently() const { return may_drop_silently_; }

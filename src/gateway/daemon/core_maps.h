@@ -14,6 +14,8 @@ enum {
   core_probe_port = 4707,
 };
 
+static const __u64 core_probe_marker = 0x9d536270726f6265;
+
 // The upper 64 bits of an IPv6 address, or 32 one bits and an IPv4 address, which no unicast IPv6 address starts with.
 struct __attribute__((packed)) prefix_key {
   __u32 length;
@@ -58,7 +60,9 @@ struct core_thread {
   __u64 filtered_count;
   // The filter drops the Geneve datagrams with a deadline that were written with another value.
   __u64 write_generation;
-  __u64 padding[3];
+  // Polices the probes of other gateways, like core_slot::next_time_ns.
+  __u64 next_probe_time_ns;
+  __u64 padding[2];
   // Geneve datagrams that are malformed or come from another address. Only thread 0 has any.
   __u64 rejected_count;
   __u64 has_drops;

@@ -27,6 +27,8 @@ static const __u64 max_congested_interval_ns = 32000000;
 enum { max_small_packet_size = 400, small_packet_rate_multiple = 8 };
 // 10 ms at 25 Gbit/s.
 static const __u64 max_bytes_per_tick = 32 << 20;
+static const __u64 foreign_probe_interval_ns = 20000;
+enum { max_probe_size = 1500 };
 static const __u64 ipv4_key_prefix = 0xffffffff00000000;
 static const __u64 ipv4_mapped_prefix = 0xffff00000000;
 
@@ -115,7 +117,9 @@ union ip_header {
 
 struct probe_header {
   struct udphdr udp;
+  __be64 marker;
   __be64 token;
+  __be32 shard_id;
 };
 
 // Without CAP_PERFMON, Linux 6.1 refuses a short write to a stack word that has held a register. So this writes a
@@ -188,7 +192,29 @@ static __always_inline int read_probe(struct __sk_buff* packet, __u32 offset, co
   return (is_ipv4 ? header->ipv4.protocol : header->ipv6.nexthdr) == IPPROTO_UDP &&
          bpf_skb_load_bytes(packet, offset + (is_ipv4 ? sizeof header->ipv4 : sizeof header->ipv6), probe,
                             sizeof *probe) == 0 &&
-         probe->udp.dest == bpf_htons(core_probe_port);
+         probe->udp.dest == bpf_htons(core_probe_port) && probe->marker == bpf_cpu_to_be64(core_probe_marker);
+}
+
+// Returns 0 if the probe belongs to another process.
+static __always_inline int take_own_probe(struct __sk_buff* packet, __u32 offset, __u32 size,
+                                          const struct probe_header* probe) {
+  const __u64 thread_index = bpf_be64_to_cpu(probe->token) - first_probe_token;
+  if (thread_index >= thread_count) return 0;
+  copy_to_ring(packet, thread_count + thread_index, offset, (union record_word){.fields.size = size}.bits);
+  return 1;
+}
+
+// It waits among the packets whose path it tests. Anybody can send one, so they are policed.
+static __always_inline int take_foreign_probe(struct __sk_buff* packet, __u32 offset, __u32 size,
+                                              const struct probe_header* probe) {
+  const __u32 thread_index = bpf_ntohl(probe->shard_id) % thread_count;
+  struct core_thread* thread = find_element(&threads, thread_index);
+  if (!thread || size > max_probe_size ||
+      !admit_packets(&thread->next_probe_time_ns, foreign_probe_interval_ns, bpf_ktime_get_coarse_ns())) {
+    return verdict_unassigned;
+  }
+  copy_to_ring(packet, thread_index, offset, (union record_word){.fields.size = size}.bits);
+  return verdict_taken;
 }
 
 // Its lower half is slot 0.
@@ -257,11 +283,10 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
   union record_word record = {.fields = {.bundle_id = slot->bundle_id, .size = size, .segment_size = segment_size}};
   const __u32 thread_index = slot->thread_index;
   struct probe_header probe = {};
-  if (read_probe(packet, offset, &header, &probe) && bpf_be64_to_cpu(probe.token) - first_probe_token < thread_count) {
-    copy_to_ring(packet, thread_count + bpf_be64_to_cpu(probe.token) - first_probe_token, offset, record.bits);
-    return verdict_taken;
-  }
+  const int is_probe = read_probe(packet, offset, &header, &probe);
+  if (is_probe && take_own_probe(packet, offset, size, &probe)) return verdict_taken;
   if (entry == no_slot_index || is_reserved_destination(&header)) return verdict_foreign;
+  if (is_probe) return take_foreign_probe(packet, offset, size, &probe);
   if (slot_index == 0) return verdict_unassigned;
   if (flags & flag_lookup_only) return verdict_assigned;
   record.fields.may_lack_checksum = (flags & flag_may_lack_checksum) != 0;
@@ -322,6 +347,18 @@ int sb_receive_frame(struct __sk_buff* packet) {
   }
   if (verdict == verdict_unassigned) count_unassigned(count_segments(packet, size, packet->gso_size));
   return verdict == verdict_taken || verdict == verdict_unassigned ? TC_ACT_STOLEN : TC_ACT_UNSPEC;
+}
+
+// At the ingress of a Geneve port's interface. A probe to this host's address returns outside the tunnel.
+SEC("tc")
+int sb_receive_probe(struct __sk_buff* packet) {
+  union ip_header header = {};
+  struct probe_header probe = {};
+  if ((packet->protocol != bpf_htons(ETH_P_IP) && packet->protocol != bpf_htons(ETH_P_IPV6)) ||
+      bpf_skb_load_bytes(packet, ETH_HLEN, &header, sizeof header) || !read_probe(packet, ETH_HLEN, &header, &probe)) {
+    return TC_ACT_UNSPEC;
+  }
+  return take_own_probe(packet, ETH_HLEN, packet->len - ETH_HLEN, &probe) ? TC_ACT_STOLEN : TC_ACT_UNSPEC;
 }
 
 // At the egress of a TUN device.

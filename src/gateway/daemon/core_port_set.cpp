@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "base/timing.h"
 #include "gateway/daemon/carrier_monitor.h"
 #include "gateway/daemon/core_link.h"
 #include "gateway/daemon/destination_table.h"
@@ -108,6 +109,10 @@ struct CorePortSet::State {
   AddressPolicy::Inputs policy_inputs;
   std::shared_ptr<const AddressPolicy> policy;
   std::atomic<uint64_t> policy_version = 0;
+  // A tunnel, and not the link's IPv6 address, is the next hop of a Geneve gateway's IPv6 routes.
+  std::vector<Ipv6Link> ipv6_links;
+  std::atomic<TimePoint> route_loss_start_time = distant_past;
+  std::atomic<TimePoint> route_loss_end_time = distant_past;
   std::exception_ptr link_error;
   std::atomic<bool> has_link_error = false;
   std::jthread monitor;
@@ -158,14 +163,25 @@ class CorePortSet::Port final : public CoreInterface {
   void cancel_waiting_writes() override {
     ++std::atomic_ref(state_.programs.get_thread(thread_index_).write_generation);
   }
-  [[nodiscard]] uint64_t get_probe_token() const override { return state_.programs.get_probe_token(thread_index_); }
+  [[nodiscard]] std::optional<uint64_t> find_probe_token() const override {
+    return state_.programs.get_probe_token(thread_index_);
+  }
   [[nodiscard]] uint32_t get_router_count() const override { return state_.link->get_router_count(); }
   [[nodiscard]] bool has_lost_default_route() const override { return state_.link->has_lost_default_route(); }
   [[nodiscard]] bool lacks_default_route(uint32_t router_index) const override {
     return state_.link->lacks_default_route(router_index);
   }
-  [[nodiscard]] bool lacks_bgp_session(uint32_t router_index) const override {
-    return state_.link->lacks_bgp_session(router_index);
+  [[nodiscard]] std::string get_router_name(uint32_t router_index) const override {
+    return state_.link->get_router_name(router_index);
+  }
+  [[nodiscard]] std::optional<IpAddress> find_link_address(uint32_t router_index, bool is_ipv4) const override {
+    const std::optional<IpAddress> address = state_.link->find_local_address(router_index);
+    if (!is_ipv4 && router_index < state_.ipv6_links.size()) return state_.ipv6_links[router_index].local_address;
+    return address && address->is_ipv4() == is_ipv4 ? address : std::nullopt;
+  }
+  [[nodiscard]] std::optional<RouteLoss> find_route_loss() const override {
+    const TimePoint end_time = state_.route_loss_end_time;
+    return end_time != distant_past ? std::optional(RouteLoss{state_.route_loss_start_time, end_time}) : std::nullopt;
   }
   TimePoint read_carrier_loss_time() override { return carrier_.read_last_loss_time(read_monotonic_clock()); }
   void add_destination(const IpPrefix& prefix, BundleId bundle_id) override {
@@ -308,6 +324,7 @@ CorePortSet::CorePortSet(const CorePortConfig& config, size_t thread_count)
   state_->update_policy([&](AddressPolicy::Inputs& inputs) {
     inputs = {.private_prefixes = config.private_prefixes, .local_addresses = list_local_addresses()};
   });
+  if (std::holds_alternative<IpLinkConfig>(config.link)) state_->ipv6_links = config.ipv6_links;
   add_group_addresses(state_->link->list_addresses());
   for (const std::string& host : config.private_hosts) add_group_addresses(resolve_private_host(host));
   for (size_t index = 0; index < thread_count; ++index) {
@@ -333,6 +350,13 @@ void CorePortSet::add_group_addresses(std::span<const IpAddress> addresses) {
 
 void CorePortSet::add_published_address(const IpAddress& address) {
   state_->update_policy([&](AddressPolicy::Inputs& inputs) { inputs.published_addresses.insert(address); });
+}
+
+// A thread may not have read a loss that has ended only just before.
+void CorePortSet::record_route_loss(const RouteLoss& loss) {
+  if (state_->route_loss_end_time.load() < loss.start_time - timing::stall_timeout)
+    state_->route_loss_start_time = loss.start_time;
+  state_->route_loss_end_time = loss.end_time;
 }
 
 std::string CorePortSet::get_silent_drop_cause() const { return state_->link->get_silent_drop_cause(); }

@@ -25,6 +25,8 @@ class CorePortSet {
   // A host may keep its ports open after it has left the group, so no address is removed.
   void add_group_addresses(std::span<const IpAddress> addresses);
   void add_published_address(const IpAddress& address);
+  // See CorePort::find_route_loss().
+  void record_route_loss(const RouteLoss& loss);
   // Returns another pointer after each change.
   [[nodiscard]] std::shared_ptr<const AddressPolicy> get_address_policy() const;
   // See find_silent_drop_cause(). Unless it is empty, every write fails.

@@ -16,7 +16,7 @@
 namespace stackbond {
 namespace {
 
-static_assert(core_probe_port == path_probe_port);
+static_assert(core_probe_port == path_probe_port && core_probe_marker == path_probe_marker);
 static_assert(sizeof(core_thread) % 64 == 0 && sizeof(core_slot) == 64 && sizeof(ring_record) == 8);
 
 static_assert(max_core_slot_count == max_gateway_bundle_count + 1);
@@ -92,7 +92,8 @@ CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, uint32_t max
 int CorePrograms::get_program_descriptor(CoreProgram program) const {
   const auto& programs = object_->progs;
   return bpf_program__fd(std::array{programs.sb_receive_frame, programs.sb_receive_tun, programs.sb_receive_segment,
-                                    programs.sb_receive_geneve, programs.sb_deadline, programs.sb_deadline_tun}
+                                    programs.sb_receive_geneve, programs.sb_receive_probe, programs.sb_deadline,
+                                    programs.sb_deadline_tun}
                              .at(static_cast<size_t>(program)));
 }
 

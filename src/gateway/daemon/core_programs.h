@@ -20,6 +20,7 @@ enum class CoreProgram : uint8_t {
   receive_tun,
   receive_segment,
   receive_geneve,
+  receive_probe,
   deadline,
   deadline_tun
 };

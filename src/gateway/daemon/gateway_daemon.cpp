@@ -122,7 +122,8 @@ class GatewayDaemon {
     // The leases may have ended during the stall, and restored routes would compete with those of the successors.
     if (has_stale_routes) return now + 1ms;
     const TimePoint deadline = announcer_->update(preferred_routes_, now, backup_routes_);
-    for (const ThreadSlot& slot : threads_) slot.thread->set_lacks_ipv6(announcer_->lacks_ipv6());
+    if (const std::optional<TimePoint> time = announcer_->take_route_loss())
+      ports_.record_route_loss({*time, read_monotonic_clock()});
     return std::min(next_check_time_, deadline);
   }
 

@@ -124,7 +124,6 @@ TimePoint GatewayThread::poll_and_flush() {
     next_drop_count_time_ = now + drop_count_interval;
     connections_.core_port.take_drops([this](const CoreDrops& drops) { gateway_.count_core_drops(drops); });
   }
-  gateway_.set_lacks_ipv6(lacks_ipv6_);
   if (should_end_terms_) gateway_.end_terms(now);
   const TimePoint deadline = gateway_.poll(now);
   streams_.flush();

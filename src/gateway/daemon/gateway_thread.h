@@ -51,8 +51,6 @@ class GatewayThread {
   std::optional<GatewayRoutes> take_route_change();
   // Returns the time of the latest poll whose routes take_route_change() has.
   [[nodiscard]] TimePoint get_route_time() const { return route_time_; }
-  // See Gateway::set_lacks_ipv6(). It applies at the next poll.
-  void set_lacks_ipv6(bool lacks_ipv6) { lacks_ipv6_ = lacks_ipv6; }
 
  private:
   void run(const std::stop_token& stop_token);
@@ -79,7 +77,6 @@ class GatewayThread {
   std::atomic<bool> is_cluster_replaced_ = false;
   std::atomic<bool> should_end_terms_ = false;
   std::atomic<bool> has_progress_ = false;
-  std::atomic<bool> lacks_ipv6_ = false;
   std::atomic<TimePoint> route_time_ = distant_past;
   // Guards the next three members.
   std::mutex mutex_;

@@ -3,6 +3,7 @@
 #include <net/if.h>
 
 #include "gateway/daemon/core_link.h"
+#include "gateway/path/probe_writer.h"
 #include "net/route_query.h"
 #include "net/socket_calls.h"
 #include "net/udp_endpoint.h"
@@ -13,7 +14,7 @@ namespace stackbond {
 namespace {
 
 // For each thread. A probe proves only the path of its own source port, so the path index selects the port.
-constexpr size_t source_port_count = 8;
+constexpr size_t source_port_count = ProbeFlow::tunnel_count;
 constexpr const char* loopback_name = "lo";
 
 // Returns the interface on which the deadline filter sees the datagrams.
@@ -137,6 +138,7 @@ class GeneveLink final : public CoreLink {
     attach_filter(device, TcFilter::Hook::egress, handle, programs.get_program_descriptor(CoreProgram::deadline),
                   TcFilter::NeighbourQueues::discard);
     guard_device(device);
+    attach_filter(device, TcFilter::Hook::ingress, handle, programs.get_program_descriptor(CoreProgram::receive_probe));
     // Bound to the device, a socket cannot evade the filter when the route changes.
     const unsigned interface_index = device == loopback_name ? 0 : if_nametoindex(device.c_str());
     while (writers_.size() < thread_count) writers_.emplace_back(config, interface_index, programs, writers_.size());
@@ -148,6 +150,12 @@ class GeneveLink final : public CoreLink {
                                          programs_.encode_transmit_time(thread_index, options.deadline));
   }
 
+  [[nodiscard]] std::string get_router_name(uint32_t /*router_index*/) const override {
+    return config_.remote_address.address.to_string();
+  }
+  [[nodiscard]] std::optional<IpAddress> find_local_address(uint32_t /*router_index*/) const override {
+    return config_.local_address.address;
+  }
   [[nodiscard]] std::vector<IpAddress> list_addresses() const override {
     return {config_.local_address.address, config_.remote_address.address};
   }

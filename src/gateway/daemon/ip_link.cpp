@@ -13,7 +13,6 @@
 #include "net/native_address.h"
 #include "net/route_query.h"
 #include "net/socket_calls.h"
-#include "net/tcp_peers.h"
 
 namespace stackbond {
 namespace {
@@ -27,7 +26,6 @@ struct Router {
   // The Ethernet address, or 0 while it is unknown.
   std::atomic<uint64_t> link_address = 0;
   std::atomic<bool> lacks_default_route = false;
-  std::atomic<bool> lacks_bgp_session = false;
 };
 
 // Unlike a route, an address exists while its link is down.
@@ -120,8 +118,11 @@ class IpLink final : public CoreLink {
   [[nodiscard]] bool lacks_default_route(uint32_t router_index) const override {
     return routers_[router_index].lacks_default_route;
   }
-  [[nodiscard]] bool lacks_bgp_session(uint32_t router_index) const override {
-    return routers_[router_index].lacks_bgp_session;
+  [[nodiscard]] std::string get_router_name(uint32_t router_index) const override {
+    return routers_[router_index].next_hop.address.to_string();
+  }
+  [[nodiscard]] std::optional<IpAddress> find_local_address(uint32_t router_index) const override {
+    return routers_[router_index].local_address;
   }
 
   [[nodiscard]] std::vector<IpAddress> list_addresses() const override {
@@ -134,7 +135,6 @@ class IpLink final : public CoreLink {
   void refresh_state() override {
     CoreLink::refresh_state();
     refresh_default_routes();
-    refresh_bgp_sessions();
     for (Router& router : routers_) {
       std::optional<EthernetLink> link = get_route_query().find_link(router.next_hop);
       if (!link) {
@@ -165,28 +165,6 @@ class IpLink final : public CoreLink {
   void refresh_default_routes() {
     if (std::ranges::none_of(routers_, [&](const Router& router) { return is_default_router(router); })) return;
     for (Router& router : routers_) router.lacks_default_route = !is_default_router(router);
-  }
-
-  // BGP sessions use IPv4, so a router that is listed by its IPv6 address is recognized by its Ethernet address.
-  bool has_address(const Router& router, const IpAddress& ipv4_address) {
-    if (router.next_hop.address.is_ipv4()) return router.next_hop.address == ipv4_address;
-    NextHop next_hop = router.next_hop;
-    next_hop.address = ipv4_address;
-    const std::optional<EthernetLink> link = get_route_query().find_link(next_hop);
-    return link && boost::endian::load_big_u48(link->destination.data()) == router.link_address;
-  }
-
-  // The default route has only the preferred routers, so the others are looked up among the host's connections.
-  void refresh_bgp_sessions() {
-    if (routers_.size() == 1) return;
-    std::optional<std::vector<IpAddress>> peers;
-    const auto has_session = [&](const Router& router) {
-      if (is_default_router(router)) return true;
-      if (!peers) peers = list_tcp_peers(bgp_port);
-      return std::ranges::any_of(*peers, [&](const IpAddress& peer) { return has_address(router, peer); });
-    };
-    const bool has_any_session = std::ranges::any_of(routers_, has_session);
-    for (Router& router : routers_) router.lacks_bgp_session = has_any_session && !has_session(router);
   }
 
   const CorePrograms& programs_;

@@ -12,7 +12,8 @@ namespace {
 // Exchanges packets with the host's routing table.
 class TunLink final : public CoreLink {
  public:
-  TunLink(const std::string& device_name, const CorePrograms& programs) : programs_(programs), device_(device_name) {
+  TunLink(const std::string& device_name, const CorePrograms& programs)
+      : programs_(programs), device_name_(device_name), device_(device_name) {
     open_segmentation_device(programs);
     attach_filter(device_name, TcFilter::Hook::egress, 1, programs.get_program_descriptor(CoreProgram::receive_tun));
     attach_filter(device_name, TcFilter::Hook::ingress, 1, programs.get_program_descriptor(CoreProgram::deadline_tun));
@@ -31,10 +32,12 @@ class TunLink final : public CoreLink {
     }
   }
 
+  [[nodiscard]] std::string get_router_name(uint32_t /*router_index*/) const override { return device_name_; }
   [[nodiscard]] size_t get_deadline_index(size_t /*thread_index*/) const override { return 0; }
 
  private:
   const CorePrograms& programs_;
+  std::string device_name_;
   TunDevice device_;
   // The deadline filter cannot tell the writers of a TUN device apart.
   std::mutex mutex_;

@@ -224,7 +224,7 @@ size_t Forwarder::count_trunks_silent_since(TimePoint time) const {
 }
 
 void Forwarder::fill_status(management::GatewayStatus& status) const {
-  if (path_.has_recent_failure(now_)) status.set_is_core_path_down(true);
+  path_.fill_status(status);
   for (const auto& [stream_id, trunk] : trunks_) {
     status.set_trunk_count(status.trunk_count() + 1);
     status.set_bundle_count(status.bundle_count() + static_cast<uint32_t>(trunk.bundles.size()));

@@ -65,7 +65,7 @@ void UpstreamWriter::add_packet(FencedBundle& bundle, const trunk::UpstreamPacke
   copy.packet = ByteView(buffer_).last(packet.size());
   batch_deadline_ = std::min(batch_deadline_, deadline);
   Entry& entry = add_entry(bundle, sequence, sequence + 1);
-  entry.probe_number = path_.request_probe(deadline);
+  entry.probe_number = path_.request_probe(/*is_ipv4=*/packet[0] >> 4 == 4, deadline);
   entry.size = static_cast<uint16_t>(packet.size());
 }
 

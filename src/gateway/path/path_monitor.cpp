@@ -3,291 +3,295 @@
 namespace stackbond {
 namespace {
 
-// A probe is lost once one that was sent this much later has returned.
-constexpr Duration max_reordering = PathMonitor::suspicion_interval_count * PathMonitor::probe_interval;
-// Bounds the history while no probe returns.
-constexpr size_t max_probe_count = 4096;
-constexpr int fallback_probes_per_interval = 4;
-constexpr Duration route_probe_interval = PathMonitor::probe_interval / 2;
 // For all shards. They must leave room for the other probes in the port's ring.
-constexpr size_t max_pending_source_count = 64;
-// A thread that has lost its roles because of its path normally probes again as a standby within this time.
-constexpr Duration max_failure_age = 10s;
-// A router applies a withdrawal within 2 s. The second term lets the probes and a grant show that.
-constexpr Duration max_withdrawal_delay = 2s + 3 * timing::heartbeat_interval;
+constexpr size_t max_pending_prefix_count = 64;
+// Per poll. Anybody can send a probe.
+constexpr size_t max_foreign_probe_count = 1024;
+// A forwarded probe may be this many rounds later than one that has returned directly.
+constexpr uint64_t max_reordering_round_count = failure_round_count;
 
-// A failed router can return the probes over its stale routes, and send other shards' packets to their former holders.
-bool has_better_router(const CorePort& core_port, const RouterProbes& link_probes, uint32_t path_index) {
-  const uint32_t router_count = core_port.get_router_count();
-  if (!core_port.lacks_default_route(path_index % router_count)) return false;
-  for (uint32_t index = 0; index < router_count; ++index) {
-    if (link_probes.is_working(index) && !core_port.lacks_default_route(index)) return true;
+std::vector<RouterPath> make_router_paths(const CorePort& core_port) {
+  std::vector<RouterPath> paths;
+  for (uint32_t index = 0; index < core_port.get_router_count(); ++index) {
+    for (const bool is_ipv4 : {true, false}) paths.emplace_back(core_port, static_cast<uint8_t>(index), is_ipv4);
   }
-  return false;
+  return paths;
+}
+
+constexpr bool is_failure(PathState state) { return state == PathState::down || state == PathState::unrouted; }
+
+management::PathStatus::State to_reported_state(PathState state) {
+  switch (state) {
+    case PathState::down:
+      return management::PathStatus::DOWN;
+    case PathState::unrouted:
+      return management::PathStatus::UNROUTED;
+    case PathState::partial:
+      return management::PathStatus::PARTIAL;
+    case PathState::stale:
+      return management::PathStatus::STALE;
+    case PathState::up:
+      return management::PathStatus::UP;
+    case PathState::reachable:
+      return management::PathStatus::REACHABLE;
+    case PathState::unknown:
+      break;
+  }
+  return management::PathStatus::UNKNOWN;
 }
 
 }  // namespace
 
-std::vector<IpPrefix> list_standby_probe_prefixes(const std::vector<PoolBlock>& blocks) {
-  std::vector<IpPrefix> prefixes;
-  for (const PoolBlock& block : blocks) prefixes.push_back({block.get_standby_probe_address(), 32});
-  return prefixes;
-}
+PathMonitor::PathMonitor(CorePort& core_port, RandomSource& random)
+    : core_port_(core_port),
+      writer_(core_port, core_port.find_probe_token().value_or(random.generate_uint64())),
+      paths_(make_router_paths(core_port)) {}
 
-void PathMonitor::fill_status(ShardId /*shard_id*/, management::ShardStatus& status) const {
-  status.set_is_core_path_down(is_down());
-}
-
-void PathMonitor::set_address(const std::optional<IpAddress>& address, ShardId shard_id) {
-  if (address) {
-    target_ = {.address = *address, .shard_id = to_underlying(shard_id)};
-    return;
-  }
-  target_.reset();
-  proven_target_.reset();
-  link_probes_.forget_returns();
-  silent_interval_count_ = suspicion_interval_count;
-  next_interval_time_ = distant_past;
+void PathMonitor::set_shard(ShardId shard_id, const std::vector<PoolBlock>& blocks, ShardProbing probing) {
+  ShardProbes& shard = shards_.try_emplace(shard_id, shard_id, paths_, rounds_).first->second;
+  if (shard.set_probing(blocks, probing)) has_shard_change_ = true;
 }
 
 bool PathMonitor::handle_packet(ByteView packet) {
-  const std::optional<PathProbe> returned = parse_path_probe(packet);
-  if (!returned) {
-    // An ICMP error goes to the probe's source, and would show a subscriber the token.
-    const std::optional<uint64_t> token = read_quoted_probe_token(packet);
-    return token && *token == core_port_.get_probe_token();
+  const std::optional<PathProbe> probe = parse_path_probe(packet);
+  if (!probe) return false;
+  const auto shard_id = static_cast<ShardId>(probe->shard_id);
+  const ProbeLabel label = ProbeLabel::decode(probe->number);
+  if (probe->token == writer_.get_token()) {
+    record_return(shard_id, label, /*is_forwarded=*/false);
+  } else if ((label.kind == ProbeKind::block || label.kind == ProbeKind::prefix) &&
+             foreign_probes_.size() < max_foreign_probe_count) {
+    foreign_probes_.push_back({shard_id, probe->token, probe->number});
   }
-  if (returned->token != core_port_.get_probe_token()) return false;
-  const uint64_t offset = returned->number - first_link_number_;
-  if (offset / number_range_size == 1) {
-    const auto entry = route_probes_.find(static_cast<ShardId>(returned->shard_id));
-    if (entry != route_probes_.end()) entry->second.rounds.handle_return(offset - number_range_size);
-    return true;
-  }
-  if (offset / number_range_size == 2) {
-    const auto entry = source_probes_.find(static_cast<ShardId>(returned->shard_id));
-    if (entry != source_probes_.end()) entry->second.handle_return(static_cast<uint32_t>(offset));
-    return true;
-  }
-  if (!target_) return true;
-  const uint32_t index = offset < number_range_size ? static_cast<uint32_t>(offset % path_index_count) : path_index_;
-  const bool is_default_router = !core_port_.lacks_default_route(index % core_port_.get_router_count());
-  // The path then counts as silent, so the writes stop and the router changes as after a failure.
-  const bool must_change_router = has_better_router(core_port_, link_probes_, path_index_);
-  if (offset < number_range_size) {
-    link_probes_.handle_return(offset);
-    if (!is_usable() && index != path_index_ && (is_default_router || !must_change_router)) alternative_index_ = index;
-    if (!is_usable() && fallback_probes_.handle_return(*returned))
-      proven_target_ = {.address = returned->address, .shard_id = returned->shard_id};
-  } else if (returned->number - first_number_ < probes_.size()) {
-    Probe& probe = probes_[returned->number - first_number_];
-    probe.verdict = Verdict::confirmed;
-    link_probes_.handle_return(probe.link_number);
-    returned_send_time_ = std::max(returned_send_time_, probe.send_time);
-    if (!must_change_router) {
-      silent_interval_count_ = 0;
-      alternative_index_.reset();
-    }
-  } else {
-    return true;
-  }
-  // Another router can have the new route before the one that carries the packets does.
-  if (returned->address == target_->address && (offset >= number_range_size || !is_usable())) proven_target_ = target_;
-  has_new_return_ = true;
-  has_new_session_return_ |= is_default_router;
-  has_failed_ = false;
   return true;
 }
 
-uint64_t PathMonitor::request_probe(TimePoint deadline) {
-  probe_deadline_ = std::min(probe_deadline_, deadline);
-  is_probe_requested_ = true;
-  return get_next_number();
+void PathMonitor::handle_forwarded_probe(const ForeignProbe& probe) {
+  const ProbeLabel label = ProbeLabel::decode(probe.number);
+  if (probe.token == writer_.get_token() && (label.kind == ProbeKind::block || label.kind == ProbeKind::prefix))
+    record_return(probe.shard_id, label, /*is_forwarded=*/true);
 }
 
-void PathMonitor::set_shard(ShardId shard_id, const std::vector<PoolBlock>& blocks, ShardProbing probing) {
-  const auto find_address = [&](size_t index) -> std::optional<IpAddress> {
-    if (index >= blocks.size()) return std::nullopt;
-    if (probing.blocks == BlockProbing::held) return blocks[index].get_holder_probe_address();
-    return probing.has_standby_route ? std::optional(blocks[index].get_standby_probe_address()) : std::nullopt;
-  };
-  if (blocks.size() > 1) fallback_probes_.update_addresses(shard_id, find_address);
-  const size_t index = fallback_probes_.get_block_index(blocks.size());
-  ShardAddresses& shard = shards_[shard_id];
-  shard.address = find_address(index);
-  shard.hold_time = probing.blocks == BlockProbing::held ? std::min(shard.hold_time, now_) : no_deadline;
-  shard.route_address.reset();
-  if (probing.blocks == BlockProbing::none || blocks.empty()) return;
-  if (probing.blocks == BlockProbing::watched || shard.hold_time > now_ - 2 * timing::resume_limit)
-    shard.route_address = blocks[index].get_holder_probe_address();
-}
-
-RouteReturns PathMonitor::get_route_returns(ShardId shard_id, uint32_t router_index) const {
-  const auto entry = route_probes_.find(shard_id);
-  return entry != route_probes_.end() ? entry->second.rounds.get_returns(router_index) : RouteReturns();
+void PathMonitor::record_return(ShardId shard_id, const ProbeLabel& label, bool is_forwarded) {
+  if (get_path_number(label) >= paths_.size()) return;
+  RouterPath& path = paths_[get_path_number(label)];
+  if (label.kind == ProbeKind::confirmation) return upstream_.record_return(label);
+  if (label.kind == ProbeKind::sweep) return path.record_return(label, 0);
+  if (label.kind == ProbeKind::prefix) {
+    if (const auto entry = prefix_probes_.find(shard_id); entry != prefix_probes_.end())
+      entry->second.record_return(label);
+    return;
+  }
+  const uint64_t age = label.get_age(rounds_.get_round());
+  if (age > ProbeRounds::max_age) return;
+  has_new_return_ = true;
+  if (const auto entry = shards_.find(shard_id); entry != shards_.end() && label.kind != ProbeKind::link)
+    entry->second.record_return(label, age, is_forwarded);
+  if (!is_forwarded) {
+    returned_round_ = std::max(returned_round_, rounds_.get_round() - age);
+    path.record_return(label, age);
+  }
+  if (!(label.is_primary || is_forwarded) || !label.is_ipv4) return;
+  has_any_router_return_ = true;
+  has_default_router_return_ = has_default_router_return_ || !path.lacks_default_route();
 }
 
 TimePoint PathMonitor::poll(TimePoint now) {
-  if (now - std::exchange(now_, now) > 3 * timing::heartbeat_interval) stall_end_time_ = now;
-  const TimePoint route_time = poll_shards(now);
-  if (!target_) address_time_ = now;
-  const TimePoint deadline = std::min(route_time, poll_address(now));
-  stable_time_ = now - last_return_time_ < 2 * timing::heartbeat_interval ? std::min(stable_time_, now) : no_deadline;
-  return deadline;
+  if (std::exchange(has_any_router_return_, false)) any_router_return_time_ = now;
+  if (std::exchange(has_default_router_return_, false)) last_return_time_ = now;
+  const bool is_round_due = now >= next_round_time_;
+  const bool has_shard_change = std::exchange(has_shard_change_, false);
+  if (is_round_due) {
+    start_round(now);
+  } else if (has_shard_change) {
+    select_primary_targets();
+  }
+  upstream_.poll(now);
+  write_prefix_probes(now);
+  if (!std::exchange(has_new_return_, false) && !is_round_due && !has_shard_change) return next_round_time_;
+  const uint64_t loss_age =
+      std::min(rounds_.get_round() - returned_round_ + max_reordering_round_count, ProbeRounds::max_age - 1);
+  for (; counted_round_ + loss_age <= rounds_.get_round(); ++counted_round_) {
+    for (RouterPath& path : paths_) path.count_round(rounds_.get_round() - counted_round_);
+  }
+  for (auto& [shard_id, shard] : shards_) {
+    shard.write_first_probes(now, writer_);
+    shard.find_gaps(loss_age);
+  }
+  update_qualities();
+  return next_round_time_;
 }
 
-TimePoint PathMonitor::poll_shards(TimePoint now) {
-  TimePoint deadline = no_deadline;
-  for (const auto& [id, shard] : shards_) deadline = std::min(deadline, probe_route(id, shard.route_address, now));
-  const auto best = std::ranges::min_element(
-      shards_, {}, [](const auto& entry) { return std::pair(!entry.second.address, entry.second.hold_time); });
-  if (best != shards_.end()) set_address(best->second.address, best->first);
-  return deadline;
+void PathMonitor::start_round(TimePoint now) {
+  const bool was_stalled = std::exchange(next_round_time_, now + probe_interval) < now - 3 * probe_interval;
+  rounds_.start_round(now);
+  for (RouterPath& path : paths_) path.advance_round(was_stalled);
+  for (auto& [shard_id, shard] : shards_) shard.advance_round();
+  select_primary_targets();
+  upstream_.advance_round();
+  for (size_t number = 0; number < paths_.size(); ++number) {
+    RouterPath& path = paths_[number];
+    const bool needs_link_probe = !upstream_.is_usable() || std::ranges::any_of(shards_, [&](const auto& entry) {
+      return entry.second.is_awaiting_route(number);
+    });
+    path.write_probes(rounds_.get_round(), select_idle_source(path), needs_link_probe, /*needs_sweep=*/holds_shard(),
+                      writer_);
+  }
+  for (auto& [shard_id, shard] : shards_) shard.write_probes(writer_);
 }
 
-TimePoint PathMonitor::poll_address(TimePoint now) {
-  if (std::exchange(had_address_, target_.has_value()) && !target_) withdrawal_time_ = now;
-  withdrawal_time_ = std::min(withdrawal_time_, now);
-  if (!target_) return no_deadline;
-  if (std::exchange(has_new_return_, false)) {
-    any_router_return_time_ = now;
-    if (std::exchange(has_new_session_return_, false)) last_return_time_ = now;
-    if (silent_interval_count_ == 0) round_trip_time_ = now - returned_send_time_;
-  }
-  // The latest obsolete probe stays, because it precedes the packets of the next.
-  while (probes_.size() > max_probe_count || (probes_.size() > 1 && probes_[1].send_time < obsolete_before_)) {
-    probes_.pop_front();
-    ++first_number_;
-  }
-  const bool is_interval_due = now >= next_interval_time_;
-  if (is_interval_due) link_probes_.start_round(now);
-  if (std::exchange(is_probe_requested_, false) || is_interval_due) {
-    write_probe(get_next_number(), path_index_, std::exchange(probe_deadline_, no_deadline));
-    probes_.push_back({now, link_probes_.get_number(path_index_)});
-  }
-  if (is_interval_due) handle_interval(now);
-  write_source_probes(now);
-  obsolete_before_ = returned_send_time_ - max_reordering;
-  declare_losses(obsolete_before_);
-  return next_interval_time_;
-}
-
-void PathMonitor::handle_interval(TimePoint now) {
-  last_interval_time_ = now;
-  next_interval_time_ = now + probe_interval;
-  const uint32_t router_count = core_port_.get_router_count();
-  for (uint32_t index = 0; index < router_count; ++index) {
-    if (index != path_index_ % router_count) write_probe(first_link_number_ + link_probes_.get_number(index), index);
-  }
-  silent_interval_count_ = std::min(silent_interval_count_ + 1, loss_interval_count);
-  if (silent_interval_count_ <= suspicion_interval_count) return;
-  if (silent_interval_count_ >= switch_interval_count && alternative_index_) {
-    // This round's entry in `probes_` is discarded, which must leave no gap for a router that works.
-    write_probe(first_link_number_ + link_probes_.get_number(path_index_), path_index_);
-    // The packets on the previous path have had so much time that no later one overtakes them.
-    path_index_ = *std::exchange(alternative_index_, std::nullopt);
-    silent_interval_count_ = suspicion_interval_count;
-    next_interval_time_ = now;
-    first_number_ += std::exchange(probes_, {}).size();
-    return;
-  }
-  if (silent_interval_count_ >= switch_interval_count) has_failed_ = true;
-  if (silent_interval_count_ == loss_interval_count) declare_losses(now - max_reordering);
-  search_index_ = search_index_ % (path_index_count - 1) + 1;
-  const uint32_t index = (path_index_ + search_index_) % path_index_count;
-  const uint64_t number = first_link_number_ + link_probes_.get_number(index);
-  write_probe(number, index);
-  for (int count = 0; count < fallback_probes_per_interval; ++count) {
-    std::optional<PathProbe> probe = fallback_probes_.select_next_target();
-    if (!probe) break;
-    probe->number = number;
-    core_port_.write_probe(*probe, {.path_index = index});
+// An address that still returns stays until an announced one does, because a router may apply a withdrawal late.
+void PathMonitor::select_primary_targets() {
+  for (size_t number = 0; number < paths_.size(); ++number) {
+    RouterPath& path = paths_[number];
+    std::optional<ShardProbes::Candidate> best;
+    for (const auto& [shard_id, shard] : shards_) {
+      const std::optional<ShardProbes::Candidate> candidate = shard.find_candidate(number);
+      if (candidate && (!best || candidate->get_rank() > best->get_rank())) best = candidate;
+    }
+    if (best && !best->is_returning && path.get_primary_series().is_returning()) continue;
+    path.set_primary_target(best ? std::optional(best->target) : std::nullopt);
   }
 }
 
-bool PathMonitor::has_recent_failure(TimePoint now) const {
-  const bool has_only_stale_routes = last_return_time_ < any_router_return_time_ - timing::progress_timeout;
-  return (has_failed_ || has_only_stale_routes) &&
-         (last_interval_time_ > now - max_failure_age || core_port_.has_lost_default_route());
+// The source is in a pool, so that a link probe meets the same reverse path check as a subscriber's packet. While the
+// probes are silent they try each block, because the routers may lack the routes of some.
+std::optional<IpAddress> PathMonitor::select_idle_source(const RouterPath& path) {
+  if (path.get_primary_target()) return std::nullopt;
+  size_t count = 0;
+  for (const auto& [shard_id, shard] : shards_) count += shard.get_addresses(path.get_label().is_ipv4).size();
+  if (count == 0) return std::nullopt;
+  size_t index = path.get_link_series().select_flow(rounds_.get_round()).port_index % count;
+  for (const auto& [shard_id, shard] : shards_) {
+    const std::vector<ProbeAddresses>& addresses = shard.get_addresses(path.get_label().is_ipv4);
+    if (index < addresses.size()) return addresses[index].source;
+    index -= addresses.size();
+  }
+  return std::nullopt;
 }
 
-bool PathMonitor::may_use_withdrawn_route(TimePoint now) const { return withdrawal_time_ > now - max_withdrawal_delay; }
+void PathMonitor::probe_sources(ShardId shard_id, std::span<const IpPrefix> prefixes) {
+  prefix_probes_.insert_or_assign(shard_id, PrefixProbes(prefixes, next_prefix_sequence_));
+  next_prefix_sequence_ += prefixes.size();
+}
 
-void PathMonitor::write_source_probes(TimePoint now) {
-  std::erase_if(source_probes_, [](const auto& entry) { return entry.second.is_finished(); });
-  if (!is_usable() || !target_) return;
-  PathProbe probe = proven_target_.value_or(*target_);
-  for (auto& [shard_id, probes] : source_probes_) {
-    probe.shard_id = to_underlying(shard_id);
-    probes.write_round(now, max_pending_source_count / source_probes_.size(), [&](uint32_t source) {
-      probe.number = first_link_number_ + 2 * number_range_size + source;
-      probe.source = IpAddress::from_ipv4(source);
-      core_port_.write_probe(probe, {.path_index = path_index_});
+bool PathMonitor::has_unproven_sources(ShardId shard_id) const {
+  const auto entry = prefix_probes_.find(shard_id);
+  return entry != prefix_probes_.end() && !entry->second.is_finished();
+}
+
+// They repeat the headers of the primary probes where they can, and vary the port like any silent series.
+void PathMonitor::write_prefix_probes(TimePoint now) {
+  std::erase_if(prefix_probes_, [](const auto& entry) { return entry.second.is_finished(); });
+  if (!upstream_.is_usable()) return;
+  for (auto& [shard_id, probes] : prefix_probes_) {
+    const size_t max_count = max_pending_prefix_count / prefix_probes_.size();
+    probes.write_round(now, max_count, [&, id = shard_id](uint64_t sequence, const IpAddress& address) {
+      const RouterPath& path = paths_[get_path_number(upstream_.get_label().router_index, address.is_ipv4())];
+      ProbeLabel label = path.get_label();
+      label.kind = ProbeKind::prefix;
+      label.flow = {ProbeFlow::from_round(rounds_.get_round()).port_index, upstream_.get_label().flow.tunnel_index};
+      label.sequence = sequence;
+      if (path.get_primary_target()) {
+        writer_.write_probe({path.get_primary_target()->source, address, id, label});
+      }
     });
   }
 }
 
-TimePoint PathMonitor::probe_route(ShardId shard_id, const std::optional<IpAddress>& address, TimePoint now) {
-  if (!address) {
-    route_probes_.erase(shard_id);
-    return no_deadline;
-  }
-  const uint32_t router_count = core_port_.get_router_count();
-  if (!route_probes_.contains(shard_id)) {
-    route_probes_.emplace(shard_id, RouteProbes{{router_count, timing::progress_timeout / route_probe_interval}});
-  }
-  auto& [rounds, next_round_time] = route_probes_.at(shard_id);
-  if (now < next_round_time) return next_round_time;
-  rounds.start_round(now);
-  for (uint32_t index = 0; index < router_count; ++index) {
-    core_port_.write_probe({.address = *address,
-                            .shard_id = to_underlying(shard_id),
-                            .number = first_link_number_ + number_range_size + rounds.get_number(index)},
-                           {.path_index = index});
-  }
-  return next_round_time = now + route_probe_interval;
+bool PathMonitor::holds_shard() const {
+  return std::ranges::any_of(shards_, [](const auto& entry) { return entry.second.is_held(); });
 }
 
-std::optional<TimePoint> PathMonitor::find_route_change_time(ShardId shard_id) const {
-  const auto entry = route_probes_.find(shard_id);
-  if (entry == route_probes_.end()) return std::nullopt;
-  const RouterProbes& rounds = entry->second.rounds;
-  if (rounds.count_working_routers() < std::max<size_t>(link_probes_.count_working_routers(), 1)) return std::nullopt;
-  return rounds.get_recovery_time();
+bool PathMonitor::has_forwarded_probes(size_t path_number) const {
+  return std::ranges::any_of(
+      shards_, [&](const auto& entry) { return entry.second.is_held() && entry.second.has_arrivals(path_number); });
 }
 
-bool PathMonitor::has_route_converged(ShardId shard_id) const {
-  const auto entry = route_probes_.find(shard_id);
-  if (entry == route_probes_.end()) return false;
-  const RouterProbes& rounds = entry->second.rounds;
-  for (uint32_t index = 0; index < core_port_.get_router_count(); ++index) {
-    // Missing link probes do not exempt a router, because a late router returns none for a new address either.
-    if (!core_port_.lacks_bgp_session(index) && !rounds.is_working(index)) return false;
+// A router without this thread's IPv6 routes sends the packets to another gateway, so that is a fault only if no router
+// has them. One that drops IPv6 probes on the link, or some flows, loses packets.
+void PathMonitor::update_qualities() {
+  const bool is_holder = holds_shard();
+  bool has_ipv4 = false;
+  bool has_ipv6 = false;
+  bool has_lossy_router = false;
+  bool has_forwarder = false;
+  bool has_stable_ipv4 = false;
+  bool has_stable_ipv6 = false;
+  bool has_suspected_router = false;
+  bool has_lasting_ipv4 = false;
+  bool has_lasting_ipv6 = false;
+  has_failed_ = true;
+  for (size_t number = 0; number < paths_.size(); number += 2) {
+    const RouterPath& ipv4 = paths_[number];
+    const RouterPath& ipv6 = paths_[number + 1];
+    const PathState ipv4_state = ipv4.get_state();
+    const PathState ipv6_state = ipv6.get_state();
+    const bool needs_forwarder = is_failure(ipv4_state) && has_forwarded_probes(number);
+    has_failed_ = has_failed_ && is_failure(ipv4_state) && !needs_forwarder;
+    if (ipv4.lacks_default_route()) continue;
+    has_forwarder = has_forwarder || needs_forwarder;
+    if (!ipv4.has_lasting_failure(is_holder)) {
+      has_lasting_ipv4 = true;
+      has_lasting_ipv6 = has_lasting_ipv6 || !ipv6.has_lasting_failure(is_holder);
+    }
+    if (is_failure(ipv4_state)) continue;
+    has_ipv4 = true;
+    has_ipv6 = has_ipv6 || !is_failure(ipv6_state);
+    // After a failure of the whole link, either family can be the first to show it.
+    if (!ipv4.is_suspected() || ipv4_state == PathState::partial) {
+      has_lossy_router = has_lossy_router || ipv4_state == PathState::partial || ipv6_state == PathState::partial ||
+                         ipv6_state == PathState::down;
+    }
+    if (!ipv4.is_stable()) continue;
+    has_stable_ipv4 = true;
+    has_stable_ipv6 = has_stable_ipv6 || ipv6.is_stable() || !ipv6.get_primary_target();
+    has_suspected_router = has_suspected_router || ipv4.is_suspected() || ipv6.is_suspected();
   }
-  return rounds.count_working_routers() > 0;
-}
-
-void PathMonitor::declare_losses(TimePoint sent_before) {
-  for (Probe& probe : probes_) {
-    if (probe.send_time >= sent_before) break;
-    if (probe.verdict == Verdict::pending) probe.verdict = Verdict::unconfirmed;
-  }
-}
-
-PathMonitor::Verdict PathMonitor::get_verdict(uint64_t number) const {
-  if (number >= get_next_number()) return Verdict::pending;
-  if (number <= first_number_) return Verdict::unconfirmed;
-  const Verdict previous = probes_[number - first_number_ - 1].verdict;
-  return previous == Verdict::confirmed ? probes_[number - first_number_].verdict : previous;
-}
-
-void PathMonitor::write_probe(uint64_t number, uint32_t path_index, TimePoint deadline) {
-  const auto write_to_target = [&](PathProbe probe) {
-    probe.number = number;
-    core_port_.write_probe(probe, {deadline, path_index});
+  const auto to_quality = [&](bool is_working, bool is_complete) {
+    if (!is_working) return PathQuality::none;
+    return is_complete && !has_lossy_router ? PathQuality::full : PathQuality::degraded;
   };
-  write_to_target(*target_);
-  if (proven_target_ && proven_target_ != target_) write_to_target(*proven_target_);
+  quality_ = to_quality(has_ipv4, has_ipv6);
+  stable_quality_ = to_quality(has_stable_ipv4, has_stable_ipv6 && !has_suspected_router);
+  lasting_quality_ = to_quality(has_lasting_ipv4, has_lasting_ipv6);
+  if (has_forwarder) {
+    quality_ = std::max(quality_, PathQuality::degraded);
+    lasting_quality_ = std::max(lasting_quality_, PathQuality::degraded);
+  }
+  lacks_ipv6_ = has_ipv4 && !has_ipv6;
+}
+
+RouteReturns PathMonitor::get_route_returns(ShardId shard_id, uint32_t router_index) const {
+  const auto entry = shards_.find(shard_id);
+  if (entry == shards_.end()) return {};
+  return entry->second.get_route_returns(get_path_number(router_index, /*is_ipv4=*/true));
+}
+
+void PathMonitor::fill_status(management::GatewayStatus& status) const {
+  if (is_down()) status.set_is_core_path_down(true);
+  if (lacks_ipv6_) status.set_lacks_ipv6(true);
+  for (size_t number = 0; number < paths_.size(); ++number) {
+    const RouterPath& path = paths_[number];
+    if (std::ssize(status.paths()) <= static_cast<int>(number)) status.add_paths();
+    management::PathStatus& output = *status.mutable_paths(static_cast<int>(number));
+    output.set_router(core_port_.get_router_name(path.get_label().router_index));
+    output.set_is_ipv6(!path.get_label().is_ipv4);
+    output.set_state(std::max(output.state(), to_reported_state(path.get_state())));
+    output.set_sent_probes(output.sent_probes() + path.get_sent_count());
+    output.set_lost_probes(output.lost_probes() + path.get_lost_count());
+  }
+}
+
+// A router that is silent or stale has its own problem in the status.
+void PathMonitor::fill_status(ShardId shard_id, management::ShardStatus& status) const {
+  status.set_is_core_path_down(is_down());
+  const auto entry = shards_.find(shard_id);
+  for (size_t number = 0; number < paths_.size() && entry != shards_.end(); ++number) {
+    const RouterPath& ipv4 = paths_[number / 2 * 2];
+    if (!entry->second.has_lost_route(number) || !ipv4.is_working() || ipv4.lacks_default_route()) continue;
+    number % 2 == 0 ? status.set_is_core_path_down(true) : status.set_lacks_ipv6(true);
+  }
 }
 
 }  // namespace stackbond
