@@ -24,6 +24,21 @@ groups:
         for: 30s
         annotations: *problem
 
+      - alert: StackbondNoSiteConnected
+        expr: max without (message) (stackbond_problem{code="no_site_connected"})
+        for: 30s
+        annotations: *problem
+
+      - alert: StackbondPoolUnrouted
+        expr: max without (message) (stackbond_problem{code="pool_unrouted"})
+        for: 30s
+        annotations: *problem
+
+      - alert: StackbondGatewayFull
+        expr: max without (message) (stackbond_problem{code="gateway_full"})
+        for: 30s
+        annotations: *problem
+
       - alert: StackbondShardUnserved
         expr: max without (message) (stackbond_problem{code="shard_unserved"})
         for: 30s

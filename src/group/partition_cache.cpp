@@ -101,7 +101,9 @@ void PartitionCache::fill_census(management::BundleCensus& census) const {
     if (!partition.is_loaded || coordinators_[index][0] != context_.self_id) continue;
     census.add_partition_indexes(index);
     for (const auto& [bundle_id, versioned] : partition.records) {
-      ++counts[classify_bundle(versioned.record, directory_.has_active_owner(versioned.record))];
+      const BundleState state = classify_bundle(versioned.record, directory_.has_active_owner(versioned.record));
+      ++counts[state];
+      if (is_expired(state, versioned.record)) census.set_expired_bundle_count(census.expired_bundle_count() + 1);
       address_count += count_bound_addresses(versioned.record);
     }
   }

@@ -19,6 +19,11 @@ inline BundleState classify_bundle(const ledger::BundleRecord& record, bool has_
   return record.owner_id() != 0 || record.is_resigned() ? BundleState::orphaned : BundleState::offline;
 }
 
+// Returns whether an offline bundle has had a session, unlike one whose site is not installed yet.
+inline bool is_expired(BundleState state, const ledger::BundleRecord& record) {
+  return state == BundleState::offline && record.has_session();
+}
+
 // Returns the number of IPv4 addresses that the record keeps from other subscribers, quarantined ones included.
 inline size_t count_bound_addresses(const ledger::BundleRecord& record) {
   const auto is_address = [](const std::string& binding) { return binding.find('/') == std::string::npos; };

@@ -5,9 +5,6 @@
 namespace stackbond {
 namespace {
 
-// Even an idle agent sends several keepalives in this time, and it probes every channel when one gets no answer.
-constexpr Duration max_site_silence = 3s;
-
 uint64_t to_whole_milliseconds(Duration duration) { return std::max(duration, Duration::zero()) / 1ms; }
 
 // Returns why the channel does not work, or an empty string. Only the agent notices promptly that an idle channel has

@@ -5,6 +5,18 @@
 #include "base/timing.h"
 
 namespace stackbond {
+namespace {
+
+void add_silent_bundles(const std::vector<BundleId>& bundle_ids, management::ServerStatus& status) {
+  // Keeps a response below max_stream_message_size.
+  constexpr int max_listed_count = 100'000;
+  status.set_silent_bundle_count(status.silent_bundle_count() + static_cast<uint32_t>(bundle_ids.size()));
+  for (const BundleId id : bundle_ids) {
+    if (status.silent_bundle_ids_size() < max_listed_count) status.add_silent_bundle_ids(to_underlying(id));
+  }
+}
+
+}  // namespace
 
 void HealthMonitor::handle_worker_status(uint16_t worker_index, WorkerStatus status, TimePoint now) {
   constexpr WorkerCounter counter = WorkerCounter::site_datagrams_received;
@@ -80,6 +92,7 @@ void HealthMonitor::fill_status(management::ServerStatus& status) const {
     status.set_peak_buffer_bytes(status.peak_buffer_bytes() + worker.status.peak_buffer_bytes);
     worker.status.counters.add_to_map(*status.mutable_counters());
     worker.status.drops.add_to_map(*status.mutable_dropped_datagrams());
+    if (worker.status.silent_bundle_ids) add_silent_bundles(*worker.status.silent_bundle_ids, status);
   }
 }
 

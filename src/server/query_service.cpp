@@ -72,6 +72,7 @@ void QueryService::respond_if_complete(StreamId stream_id) {
   if (query.pending_worker_count > 0) return;
   management::ServerStatus& status = *query.response.mutable_server();
   fill_status_(status);
+  status.set_version(STACKBOND_VERSION);
   status.set_is_ready(!find_unreadiness_cause(status));
   (*status.mutable_counters())["streams_rejected"] = acceptor_.get_rejected_count();
   context_.epoch_log.get_counters().add_to_map(*status.mutable_epoch_changes());

@@ -1,6 +1,7 @@
 #include "server/worker.h"
 
 #include "base/prefetch.h"
+#include "server/bundle_description.h"
 #include "server/bundle_table.h"
 #include "server/control_queue.h"
 #include "server/forwarded_batch.h"
@@ -13,6 +14,8 @@ namespace {
 
 constexpr Duration status_interval = timing::heartbeat_interval;
 static_assert(status_interval == TunnelLossMonitor::round_interval);
+// Each check reads every bundle.
+constexpr Duration silence_check_interval = max_site_silence / 3;
 // A channel's data for a stale term reaches the control thread at most this often.
 constexpr Duration stale_data_interval = 20ms;
 constexpr size_t stale_data_filter_size = 4096;
@@ -289,6 +292,11 @@ class Worker::Impl {
     status_.reachable_shards = bundles_.get_reachable_shards();
     status_.late_shards = bundles_.get_late_shards();
     status_.unleased_shards = bundles_.get_unleased_shards();
+    if (now >= next_silence_check_time_) {
+      next_silence_check_time_ = now + silence_check_interval;
+      status_.silent_bundle_ids =
+          std::make_shared<std::vector<BundleId>>(bundles_.list_silent_bundles(now, max_site_silence));
+    }
     status_.buffer_bytes = pool_.get_used_bytes();
     status_.peak_buffer_bytes = pool_.get_peak_bytes();
     status_.channel_count = ingress_.size();
@@ -310,6 +318,7 @@ class Worker::Impl {
   WorkerEnvironment environment_;
   ControlQueue control_queue_;
   WorkerStatus status_;
+  TimePoint next_silence_check_time_ = distant_past;
   PacketPool pool_;
   SiteTransport transport_;
   IngressTable ingress_;

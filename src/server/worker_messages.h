@@ -111,6 +111,8 @@ struct WorkerStatus {
   std::vector<ShardId> unleased_shards;
   // See TunnelLossMonitor. Only the first worker sets it.
   bool has_tunnel_loss = false;
+  // See max_site_silence. Consecutive statuses share one list. It is null before the first.
+  std::shared_ptr<const std::vector<BundleId>> silent_bundle_ids;
   double cpu_utilization = 0;
   size_t buffer_bytes = 0;
   size_t peak_buffer_bytes = 0;

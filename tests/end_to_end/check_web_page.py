@@ -38,6 +38,15 @@ class Lab:
         program = self.program_directory / "stackbond-lab"
         subprocess.run([program, "fault", "--state-directory", self.state_directory, path], check=True)
 
+    @contextmanager
+    def restart_web(self) -> Iterator[None]:
+        options = ["--timeout", "1", "-c", str(self.state_directory / "ctl.toml")]
+        with subprocess.Popen([str(self.program_directory / "stackbondctl"), *options, "web"]) as process:
+            try:
+                yield
+            finally:
+                process.kill()
+
     def list_process_ids(self, *kinds: str) -> list[int]:
         topology = json.loads((self.state_directory / "topology.json").read_text())
         return [process["pid"] for kind in kinds for process in topology[kind]]
@@ -173,6 +182,29 @@ def check_outages(page: Page, lab: Lab) -> None:
         page.wait_for_text("#freshness li", "and the other grey values are from the ledger of")
 
 
+def check_old_and_unmeasured_values(page: Page, lab: Lab) -> None:
+    """Requires two idle sites."""
+    lab.run_ctl("subscriber", "set", "site-0", "--down-mbps", "0.25")
+    page.open_subscriber("site-0", "site-0")
+    page.wait_for_text("#bundle-tiles small", "plan: 0.25 Mbit/s")
+    page.wait_for_texts("#channels td:nth-child(9)", lambda texts: texts == ["–", "–"])
+
+    with pause_processes(lab.list_process_ids("sites")[:1]):
+        page.wait_for_texts("#bundle-title .state", lambda texts: texts == ["disconnected"])
+        page.search_subscribers("site-")
+        page.wait_for_texts("#search-results .state", lambda texts: texts == ["disconnected", "active"])
+        assert [row["state"] for row in lab.run_ctl("show", "bundles")["bundles"]] == ["disconnected", "active"]
+
+    page.driver.get(URL)
+    page.wait_for_texts("#health-tiles strong", lambda texts: texts[:1] == ["2"])
+    lab.apply_fault("kind = 'ledger_stop'")
+    page.wait_for_texts(".stale-ledger #health-tiles .from-ledger", lambda texts: len(texts) == 4)
+    os.kill(lab.web_process_id, signal.SIGKILL)
+    page.wait_for_text("#freshness li", "The page is not updating")
+    with lab.restart_web():
+        page.wait_for_texts("#health-tiles strong", lambda texts: texts[:4] == ["unknown"] * 4)
+
+
 def check_history(page: Page, lab: Lab) -> None:
     """Requires a Prometheus that has both channels of site-0 now, and only channel 0 six days ago."""
     page.open_subscriber("site-0", "site-0")
@@ -197,7 +229,7 @@ def check_history(page: Page, lab: Lab) -> None:
 
 
 CHECKS = {"navigation": check_navigation, "search_and_refresh": check_search_and_refresh, "outages": check_outages,
-          "history": check_history}
+          "history": check_history, "old_and_unmeasured_values": check_old_and_unmeasured_values}
 
 
 def main() -> None:

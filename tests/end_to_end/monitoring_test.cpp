@@ -388,6 +388,17 @@ TEST_F(MonitoringTest, WebPageShowsProblemsAndMarksOldData) {
   check_web_page("outages");
 }
 
+TEST_F(MonitoringTest, WebPageMarksOldAndUnmeasuredValues) {
+  start_lab({.site_count = 2, .channels = {"a", "b"}});
+  check_web_page("old_and_unmeasured_values");
+}
+
+TEST_F(MonitoringTest, ShowsTheVersionOfEachHost) {
+  start_lab({.channels = {"a", "b"}});
+  for (const char* kind : {"servers", "gateways"})
+    EXPECT_EQ(run_ctl({"show", kind}).at(kind).at(0).at("version"), STACKBOND_VERSION) << kind;
+}
+
 TEST_F(MonitoringTest, ServersStayReadyWhileAShardIsUnserved) {
   start_lab({.server_keys = "gateways = 3"});
   ASSERT_TRUE(wait_until([&] { return run_ctl({"status"}).at("problems").empty(); }));

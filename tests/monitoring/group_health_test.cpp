@@ -58,6 +58,28 @@ TEST_F(GroupHealth, HealthyGroupHasNoProblem) {
   EXPECT_EQ(assess_group(observation_)["bundles"]["active"], 30);
 }
 
+TEST_F(GroupHealth, ReportsThatNoSiteIsConnectedUnlessNoneHasEverJoined) {
+  const auto is_reported = testing::Contains(testing::StartsWith("critical no_site_connected: "));
+  for (Json& server : observation_.servers) server["disconnected_bundles"] = 10;
+  EXPECT_THAT(list_problems(), is_reported);
+  observation_.servers[0]["disconnected_bundles"] = 9;
+  EXPECT_THAT(list_problems(), testing::IsEmpty());
+  EXPECT_EQ(assess_group(observation_)["bundles"]["active"], 1);
+  for (Json& server : observation_.servers) server.update({{"bundles", 0}, {"disconnected_bundles", 0}});
+  observation_.census = {{{"offline", 30}}, 30};
+  EXPECT_THAT(list_problems(), testing::IsEmpty());
+  observation_.census.expired_bundle_count = 1;
+  EXPECT_THAT(list_problems(), is_reported);
+}
+
+TEST_F(GroupHealth, ReportsAGatewayWithoutRoomForEverySubscriber) {
+  ledger::GatewayRecord& gateway = observation_.layout.group.gateways[GatewayId{1}];
+  gateway.set_max_subscribers(30);
+  EXPECT_THAT(list_problems(), testing::IsEmpty());
+  gateway.set_max_subscribers(29);
+  EXPECT_THAT(list_problems(), ElementsAre(testing::StartsWith("critical gateway_full: ")));
+}
+
 TEST_F(GroupHealth, NamesTheCauseOfAServerThatIsNotReady) {
   observation_.servers[1].update({{"state", "not_ready"}, {"cause", "server-1 reaches no gateway"}});
   EXPECT_THAT(list_problems(), testing::Contains("warning process_not_ready: server-1 reaches no gateway"));

@@ -30,7 +30,7 @@ Json describe_channel(const management::Channel& channel, const GroupView& group
           {"peak_age_s", static_cast<double>(channel.peak_age_ms()) / 1e3},
           {"down_mbps", static_cast<double>(channel.sent_bits_per_second()) / 1e6},
           {"up_mbps", static_cast<double>(channel.received_bits_per_second()) / 1e6},
-          {"loss_percent", 100 * channel.loss_fraction()},
+          {"loss_percent", channel.has_loss_fraction() ? Json(100 * channel.loss_fraction()) : Json()},
           {"max_datagram_size", channel.max_datagram_size()},
           {"sent_bytes", channel.sent_bytes()},
           {"received_bytes", channel.received_bytes()},
@@ -51,6 +51,9 @@ void add_owner_state(const management::Response& response, const GroupView& grou
     down_mbps += described["down_mbps"].get<double>();
     up_mbps += described["up_mbps"].get<double>();
   }
+  const auto is_down = [](const management::Channel& channel) { return channel.state() == "down"; };
+  if (json["state"] == "active" && !bundle.channels().empty() && std::ranges::all_of(bundle.channels(), is_down))
+    json["state"] = "disconnected";
   json["traffic"] = {{"down_mbps", down_mbps}, {"up_mbps", up_mbps}, {"queued_bytes", bundle.queued_bytes()}};
   if (!bundle.agent_version().empty()) json["agent_version"] = bundle.agent_version();
   json["owner_utilization_percent"] = 100 * response.server().utilization();

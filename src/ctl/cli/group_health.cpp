@@ -152,8 +152,12 @@ Json assess_ledger(const GroupObservation& observation, ProblemList& problems) {
   const auto& members = observation.ledger_members;
   const size_t ready_count = std::ranges::count_if(members, [](const auto& member) { return member.second; });
   if (ready_count == 0) {
-    problems.add_problem(ProblemCode::ledger_unavailable, "",
-                         "the ledger is unreachable or has no quorum, so no site can join and no bundle can move");
+    const auto has_quorum = [](const Json& server) { return server.value("has_quorum", Json()) == true; };
+    problems.add_problem(
+        ProblemCode::ledger_unavailable, "",
+        std::any_of(observation.servers.begin(), observation.servers.end(), has_quorum)
+            ? "the ledger is unreachable from this host, although a server reports that it has a quorum"
+            : "the ledger is unreachable or has no quorum, so no site can join and no bundle can move");
   }
   for (const auto& [endpoint, is_ready] : members) {
     // Without a quorum, a working member fails the probe too.
@@ -189,13 +193,18 @@ Json count_bundles(const GroupObservation& observation) {
   std::map<std::string, uint64_t> counts = observation.census.bundle_counts;
   Counters<BundleState>().add_to_map(counts);
   uint64_t confirmed_count = 0;
+  uint64_t silent_count = 0;
   bool has_unreachable_server = false;
   for (const Json& server : observation.servers) {
     if (server["bundles"].is_number()) confirmed_count += server["bundles"].get<uint64_t>();
+    if (server.value("disconnected_bundles", Json()).is_number())
+      silent_count += server["disconnected_bundles"].get<uint64_t>();
     has_unreachable_server |= server["state"] == "unreachable";
   }
   counts["unknown"] = has_unreachable_server ? counts["active"] - std::min(counts["active"], confirmed_count) : 0;
   counts["active"] -= counts["unknown"];
+  counts["disconnected"] = std::min(counts["active"], silent_count);
+  counts["active"] -= counts["disconnected"];
   return counts;
 }
 
@@ -206,6 +215,24 @@ uint64_t count_colocated_bundles(const Json& servers) {
     if (const Json value = server.value("colocated_bundles", Json()); value.is_number()) count += value.get<uint64_t>();
   }
   return count;
+}
+
+// A new group whose sites are not installed yet has no problem, and other problems explain unknown or orphaned bundles.
+void assess_sites(const Json& bundles, const Census& census, ProblemList& problems) {
+  const bool has_lost_sites = bundles["disconnected"] > 0 || census.expired_bundle_count > 0;
+  if (!has_lost_sites || bundles["active"] > 0 || bundles["unknown"] > 0 || bundles["orphaned"] > 0) return;
+  problems.add_problem(ProblemCode::no_site_connected, "",
+                       "no site is connected: check that the published address and port reach the servers");
+}
+
+void assess_addresses(const GroupObservation& observation, ProblemList& problems) {
+  for (const auto& [pool, message] : observation.layout.unrouted_pools)
+    problems.add_problem(ProblemCode::pool_unrouted, pool, message);
+  const std::optional<ledger::GatewayRecord> gateway = find_smallest_gateway(observation.layout.group.gateways);
+  if (!gateway || observation.census.bound_address_count <= gateway->max_subscribers()) return;
+  problems.add_problem(ProblemCode::gateway_full, gateway->name(),
+                       fmt::format("more addresses are bound than the max_subscribers of {}, which is {}",
+                                   gateway->name(), gateway->max_subscribers()));
 }
 
 void assess_capacity(const Json& health, ProblemList& problems) {
@@ -272,8 +299,11 @@ Json assess_group(const GroupObservation& observation) {
   health["addresses"] = {{"bound", observation.census.bound_address_count},
                          {"capacity", observation.layout.address_capacity}};
   uint64_t bundle_count = 0;
-  for (const char* state : {"active", "unknown", "orphaned"}) bundle_count += health["bundles"][state].get<uint64_t>();
+  for (const char* state : {"active", "unknown", "disconnected", "orphaned"})
+    bundle_count += health["bundles"][state].get<uint64_t>();
   health["capacity"] = compute_capacity(observation.servers, bundle_count);
+  assess_sites(health["bundles"], observation.census, problems);
+  assess_addresses(observation, problems);
   assess_capacity(health, problems);
   health["problems"] = problems.to_json();
   return health;

@@ -11,6 +11,7 @@
 #include "ledger/etcd/stale_store.h"
 #include "ledger/keys.h"
 #include "provisioning/clock_query.h"
+#include "provisioning/group_prefixes.h"
 
 namespace stackbond::ctl {
 namespace {
@@ -37,6 +38,7 @@ std::optional<Census> merge_censuses(const std::vector<OptionalResponse>& respon
     indexes.insert(census.partition_indexes().begin(), census.partition_indexes().end());
     for (const auto& [state, count] : census.bundle_counts()) total.bundle_counts[state] += count;
     total.bound_address_count += census.bound_address_count();
+    total.expired_bundle_count += census.expired_bundle_count();
   }
   if (indexes.size() != partition_count || std::ranges::adjacent_find(indexes) != indexes.end()) return std::nullopt;
   return total;
@@ -90,10 +92,16 @@ void observe_gateways(const Context& context, GroupObservation& observation) {
 GroupLayout::GroupLayout(LedgerClient& client)
     : group(client), address_capacity(sum_pool_capacities(client)), radius_instances(read_radius_instances(client)) {
   warn_of_unknown_gateways(client, group.gateways, pool_warnings);
+  for (const Pool& pool : read_pools(client)) {
+    if (const std::optional<IpPrefix> prefix = find_unrouted_prefix(pool, client.subscriber_prefixes))
+      unrouted_pools[pool.ipv4_prefix.to_string()] = "the pool " + describe_unrouted_prefix(*prefix);
+  }
 }
 
 void Census::add_record(const ledger::BundleRecord& record, const GroupView& group) {
-  ++bundle_counts[std::string(get_name(classify_bundle(record, group.find_owner(record) != nullptr)))];
+  const BundleState state = classify_bundle(record, group.find_owner(record) != nullptr);
+  ++bundle_counts[std::string(get_name(state))];
+  if (is_expired(state, record)) ++expired_bundle_count;
   bound_address_count += count_bound_addresses(record);
 }
 
@@ -141,6 +149,7 @@ GroupObservation observe_group(const Context& context, GroupLayout layout,
   observation.clock = compare_server_clocks(targets, responses, request_time);
   observation.servers = describe_servers(group, responses, errors);
   gateways.get();
+  observation.layout.group.apply_server_responses(responses);
   for (auto& [endpoint, probe] : ledger_probes) observation.ledger_members[endpoint] = probe.get();
   const std::optional<Census> census = merge_censuses(responses);
   observation.census = census ? *census : observation.layout.is_known ? count_records(group) : Census();

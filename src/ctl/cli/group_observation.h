@@ -19,6 +19,8 @@ struct GroupLayout {
   uint64_t address_capacity = 0;
   // From warn_of_unknown_gateways().
   std::vector<std::string> pool_warnings;
+  // From describe_unrouted_prefix(), by pool.
+  std::map<std::string, std::string> unrouted_pools;
   RadiusInstances radius_instances;
 };
 
@@ -32,6 +34,8 @@ struct Census {
   // By the name of a BundleState.
   std::map<std::string, uint64_t> bundle_counts;
   uint64_t bound_address_count = 0;
+  // See is_expired().
+  uint64_t expired_bundle_count = 0;
 };
 
 // The facts from which assess_group() derives the health.

@@ -5,16 +5,22 @@
 
 namespace stackbond::ctl {
 
-std::string GroupView::get_bundle_state(const ledger::BundleRecord& record) const {
-  const BundleState state = classify_bundle(record, find_owner(record) != nullptr);
-  if (state == BundleState::active && unreachable_ids.contains(static_cast<ServerId>(record.owner_id())))
-    return "unknown";
-  return std::string(get_name(state));
+std::string GroupView::get_bundle_state(const Subscriber& subscriber) const {
+  const BundleState state = classify_bundle(subscriber.record, find_owner(subscriber.record) != nullptr);
+  if (state != BundleState::active) return std::string(get_name(state));
+  if (unreachable_ids.contains(static_cast<ServerId>(subscriber.record.owner_id()))) return "unknown";
+  return silent_bundle_ids.contains(subscriber.id) ? "disconnected" : "active";
 }
 
-void GroupView::mark_unreachable_servers(const Json& servers) {
-  for (const Json& server : servers) {
-    if (server["state"] == "unreachable") unreachable_ids.insert(server["id"].get<ServerId>());
+void GroupView::apply_server_responses(const std::vector<OptionalResponse>& responses) {
+  auto response = responses.begin();
+  for (const auto& [server_id, member] : members) {
+    if (member.is_evicted()) continue;
+    if (const OptionalResponse& answer = *response++) {
+      for (const uint32_t id : answer->server().silent_bundle_ids()) silent_bundle_ids.insert(BundleId{id});
+    } else {
+      unreachable_ids.insert(server_id);
+    }
   }
 }
 
@@ -28,7 +34,7 @@ Json GroupView::describe_bundle(const Subscriber& subscriber) const {
   const ledger::MemberRecord* owner = find_owner(subscriber.record);
   Json json = describe_subscriber(subscriber);
   json["routed_prefixes"] = subscriber.record.routed_prefixes();
-  json["state"] = get_bundle_state(subscriber.record);
+  json["state"] = get_bundle_state(subscriber);
   json["owner"] = owner != nullptr ? Json(owner->name()) : Json();
   json["epoch"] = subscriber.record.epoch();
   return json;

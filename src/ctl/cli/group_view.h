@@ -19,14 +19,16 @@ struct GroupView : GroupRecords {
 
   // Returns the keys of describe_subscriber(), and "routed_prefixes", "state", "owner" and "epoch".
   [[nodiscard]] Json describe_bundle(const Subscriber& subscriber) const;
-  // Returns the name of a BundleState, or "unknown" for an active bundle whose owner is in `unreachable_ids`.
-  [[nodiscard]] std::string get_bundle_state(const ledger::BundleRecord& record) const;
+  // Returns the name of a BundleState. An active bundle is "unknown" if its owner has not answered, and "disconnected"
+  // if its site is silent.
+  [[nodiscard]] std::string get_bundle_state(const Subscriber& subscriber) const;
   // Returns null for 0, and the number for a server that the ledger no longer has.
   [[nodiscard]] Json get_server_name(uint32_t server_id) const;
-  // Sets `unreachable_ids` from the result of describe_servers().
-  void mark_unreachable_servers(const Json& servers);
+  // Sets the members below. `responses` are those of list_server_targets().
+  void apply_server_responses(const std::vector<OptionalResponse>& responses);
 
   std::set<ServerId> unreachable_ids;
+  std::set<BundleId> silent_bundle_ids;
 };
 
 // Protocol buffer maps have no defined order.

@@ -43,7 +43,9 @@ Json describe_server(ServerId id, const ledger::MemberRecord& member, const Opti
             {"seed_bid", response ? status.seed_bid() : member.seed_bid()},
             {"max_bundles", response ? status.max_bundles() : member.max_bundles()}};
   json["cause"] = find_cause(json, find_unreadiness_cause(status), errors);
-  json.update(mask_unknown_values({{"bundles", status.bundle_count()},
+  json.update(mask_unknown_values({{"version", status.version()},
+                                   {"bundles", status.bundle_count()},
+                                   {"disconnected_bundles", status.silent_bundle_count()},
                                    {"colocated_bundles", status.colocated_bundle_count()},
                                    {"max_new_bundles", status.max_new_bundles()},
                                    {"utilization_percent", 100 * status.utilization()},
@@ -93,7 +95,8 @@ Json describe_gateway(GatewayId id, const GroupView& group, const OptionalRespon
             {"is_in_maintenance", group.drained_gateway_ids.contains(id)},
             {"trunk_address", gateway.trunk_address()}};
   json["cause"] = find_cause(json, find_unreadiness_cause(status), errors);
-  json.update(mask_unknown_values({{"shards", std::move(shard_ids)},
+  json.update(mask_unknown_values({{"version", status.version()},
+                                   {"shards", std::move(shard_ids)},
                                    {"standby_for", std::move(standby_shard_ids)},
                                    {"shards_with_standby_on_same_host", std::move(same_host_shard_ids)},
                                    {"shards_without_core_path", std::move(cut_off_shard_ids)},

@@ -108,7 +108,7 @@ Report run_show_bundles(Context& context, const SubscriberPage& page) {
   GroupView group(context.ledger);
   Report report;
   const auto responses = query_targets(context, group.list_server_targets(), {}, report.warnings);
-  group.mark_unreachable_servers(describe_servers(group, responses, report.warnings));
+  group.apply_server_responses(responses);
   Json rows = Json::array();
   for (const Subscriber& subscriber : list_subscribers(context.ledger, page))
     rows.push_back(group.describe_bundle(subscriber));

@@ -9,7 +9,10 @@ namespace {
 
 std::string format_status(const Json& status) {
   const auto get = [&status](const char* section, const char* key) { return status[section][key].get<uint64_t>(); };
-  const uint64_t unknown_count = get("bundles", "unknown");
+  std::string exceptional_counts;
+  for (const char* state : {"unknown", "disconnected"}) {
+    if (get("bundles", state) > 0) exceptional_counts += fmt::format("{} {}, ", get("bundles", state), state);
+  }
   return fmt::format(
       "servers:   {} of {} ready; {} more may fail\n"
       "gateways:  {} of {} ready; {} of {} shards served, {} with a standby\n"
@@ -19,9 +22,9 @@ std::string format_status(const Json& status) {
       get("servers", "ready"), get("servers", "total"), get("capacity", "tolerated_server_failures"),
       get("gateways", "ready"), get("gateways", "total"), get("shards", "served"), get("shards", "total"),
       get("shards", "protected"), get("ledger", "ready"), get("ledger", "total"), get("ledger", "tolerated_failures"),
-      get("bundles", "active"), unknown_count > 0 ? fmt::format("{} unknown, ", unknown_count) : "",
-      get("bundles", "orphaned"), get("bundles", "offline"), get("bundles", "suspended"),
-      get("capacity", "spare_bundles"), get("addresses", "bound"), get("addresses", "capacity"));
+      get("bundles", "active"), exceptional_counts, get("bundles", "orphaned"), get("bundles", "offline"),
+      get("bundles", "suspended"), get("capacity", "spare_bundles"), get("addresses", "bound"),
+      get("addresses", "capacity"));
 }
 
 void warn_of_unready_processes(const Json& rows, std::vector<std::string>& warnings) {
@@ -51,7 +54,13 @@ Report run_show_status(Context& context) {
     report.text += fmt::format("placement: {} bundles have their owner and their holder on one host\n", count);
   if (const Json radius = report.json.value("radius", Json()); !radius.is_null() && radius["total"] > 0)
     report.text += fmt::format("radius:    {} of {} ready\n", radius["ready"].dump(), radius["total"].dump());
-  for (const Json& problem : report.json["problems"]) report.warnings.push_back(problem["message"]);
+  for (const Json& problem : report.json["problems"]) {
+    if (problem["code"] == get_name(ProblemCode::no_site_connected) && report.error.empty()) {
+      report.error = problem["message"];
+    } else {
+      report.warnings.push_back(problem["message"]);
+    }
+  }
   if (const auto warning = find_ledger_security_warning(context.ledger_options)) report.warnings.push_back(*warning);
   return report;
 }
@@ -61,8 +70,8 @@ Report run_show_servers(Context& context) {
   Report report;
   const auto responses = query_targets(context, group.list_server_targets(), {}, report.warnings);
   const Json& rows = report.json["servers"] = describe_servers(group, responses, report.warnings);
-  report.text = format_table(rows, {"name", "id", "state", "bundles", "max_bundles", "channels", "utilization_percent",
-                                    "buffer_bytes", "seed_bid"});
+  report.text = format_table(rows, {"name", "id", "state", "version", "bundles", "max_bundles", "channels",
+                                    "utilization_percent", "buffer_bytes", "seed_bid"});
   warn_of_unready_processes(rows, report.warnings);
   return report;
 }
@@ -76,8 +85,8 @@ Report run_show_gateways(Context& context) {
     for (const char* key : {"shards", "standby_for"})
       row[key] = row[key].empty() ? Json() : Json(format_number_ranges(row[key]));
   }
-  report.text =
-      format_table(rows, {"name", "id", "state", "trunks", "bundles", "trunk_address", "shards", "standby_for"});
+  report.text = format_table(
+      rows, {"name", "id", "state", "version", "trunks", "bundles", "trunk_address", "shards", "standby_for"});
   warn_of_unready_processes(rows, report.warnings);
   return report;
 }

@@ -75,7 +75,9 @@ class WebBackend {
 
   Json find_subscribers(const std::string& text) {
     GroupView group = mirror_.get_layout().group;
-    group.mark_unreachable_servers(get_observation().servers);
+    GroupView observed = get_observation().layout.group;
+    group.unreachable_ids = std::move(observed.unreachable_ids);
+    group.silent_bundle_ids = std::move(observed.silent_bundle_ids);
     return mirror_.read_records([&](const LedgerMirror::Records& records) {
       const SearchResult result = search_subscribers(records, text, max_search_result_count);
       Json json{{"match_count", result.match_count}, {"bundles", Json::array()}};
