@@ -10,6 +10,7 @@ constexpr int max_query_bundle_count = 2000;
 void extend_status(const ShardContext& context, const std::map<ShardId, Shard>& shards,
                    management::GatewayStatus& status) {
   status.set_gateway_id(to_underlying(context.options.gateway_id));
+  status.set_version(STACKBOND_VERSION);
   (*status.mutable_thread_addresses())[context.options.thread_index] = context.options.get_own_address().to_string();
   if (context.options.thread_index == 0) context.options.fill_host_status(status);
   if (!context.directory.is_loaded()) status.set_is_ready(false);
