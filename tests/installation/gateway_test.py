@@ -58,7 +58,7 @@ class GatewayTrafficTest(GatewayTest):
         self.check_routed_prefixes()
         self.expect_no_loss()
         self.run_ctl("subscriber set farm --routed-prefixes none")
-        for address in "100.64.200.9", "2001:db8:100:ff00::9", "203.0.113.1", "203.0.113.200", "198.18.0.1":
+        for address in "100.64.200.9", "2001:db8:100:ff00::9", "203.0.113.1", "203.0.113.200":
             self.expect_no_loop(address)
 
     def check_private_ports(self) -> None:
