@@ -140,7 +140,8 @@ static __always_inline void count_drops(__u32 slot_index, struct core_slot* slot
   __sync_fetch_and_add(&slot->drop_counts, (__u64)overflow_count << 32 | flood_count);
   __u64 word_index = slot_index / 64;
   barrier_var(word_index);
-  if (!thread || word_index >= max_core_slot_count / 64) return;
+  // Without CAP_PERFMON, the verifier of Linux 6.1 needs the same bound on every path, so it must be the tightest one.
+  if (!thread || word_index >= slot_count / 64) return;
   const __u64 bit = 1ULL << slot_index % 64;
   if (*(volatile __u64*)&thread->dropping_slots[word_index] & bit) return;
   __sync_fetch_and_or(&thread->dropping_slots[word_index], bit);
