@@ -89,7 +89,7 @@ if(NOT STACKBOND_AGENT_ONLY)
     DEPENDS adduser "etcd-server (>= 3.4.21)" nftables RECOMMENDS stackbond-cli)
   # The library has no stable interface between upstream releases.
   stackbond_add_package(radius stackbond-radius 8 "connects a group to RADIUS servers"
-    DEPENDS adduser freeradius-common "libfreeradius3 (>= 3.2.1)" "libfreeradius3 (<< 3.2.2)" RECOMMENDS stackbond-cli)
+    DEPENDS adduser RECOMMENDS stackbond-cli)
   stackbond_add_package(cli stackbondctl 1 "sets up, provisions and inspects a group" DEPENDS adduser)
   stackbond_add_package(lab stackbond-lab 1 "tests a whole deployment on one machine"
     DEPENDS "stackbond-server ${same_version}" "stackbond-gateway ${same_version}" "stackbond-agent ${same_version}"

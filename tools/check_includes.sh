@@ -37,7 +37,7 @@ check_order lab lab/CMakeLists.txt lab/ 'tests/|bench/'
 # Other forms of a path would evade the order.
 forbid_includes '\.\./|src/' src lab
 forbid_includes 'net/|monitoring/|ledger/etcd/|[a-z]+/daemon/|sys/|netinet/|grpcpp/|unistd\.h|thread>|fstream>' \
-  --exclude-dir=daemon --exclude-dir=etcd src/{wire,multilink,ledger,group,server,gateway,agent}
+  --exclude-dir=daemon --exclude-dir=etcd src/{wire,multilink,ledger,group,server,gateway,agent,radius}
 # The programs share no code of their own, and the agent builds without Protocol Buffers.
 forbid_includes 'group/|server/' src/gateway
 forbid_includes 'ledger/|group/|monitoring/|server/|gateway/' src/agent

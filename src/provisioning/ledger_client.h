@@ -12,6 +12,7 @@
 #include "ledger/history_records.h"
 #include "ledger/records.pb.h"
 #include "ledger/store.h"
+#include "provisioning/default_rates.h"
 
 namespace stackbond {
 
@@ -72,6 +73,8 @@ class LedgerClient {
   std::vector<IpPrefix> group_prefixes;
   // What the routers accept from the gateways. If it is empty, every prefix counts as routed.
   std::vector<IpPrefix> subscriber_prefixes;
+  // Of a subscriber that is added without a rate.
+  DefaultRates default_rates;
 
  private:
   Store& store_;

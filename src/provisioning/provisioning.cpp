@@ -201,6 +201,10 @@ std::optional<AddressAllocator> plan_records(LedgerClient& client, std::vector<T
   };
   for (Task& task : tasks) {
     *task.result = task.stored.subscriber;
+    if (task.is_addition()) {
+      task.result->record.set_down_rate_kbps(client.default_rates.down_rate_kbps);
+      task.result->record.set_up_rate_kbps(client.default_rates.up_rate_kbps);
+    }
     task.new_bindings.clear();
     task.error.clear();
     run_step(task, [&] {

@@ -12,7 +12,7 @@
 namespace stackbond::radius {
 namespace {
 
-constexpr size_t max_server_count = 8;
+constexpr size_t max_pattern_count = 256;
 constexpr size_t max_coa_client_count = 64;
 // The limit of User-Password.
 constexpr size_t max_text_size = 128;
@@ -51,7 +51,63 @@ std::string format_addresses(const auto& addresses) {
   return fmt::format("[{}]", fmt::join(texts, ", "));
 }
 
+void read_patterns(const ConfigValue& table, std::string_view key, std::vector<std::string>& patterns) {
+  const std::optional<ConfigValue> array = table.find(key);
+  if (!array) return;
+  patterns.clear();
+  for (const ConfigValue& value : array->to_array(0, max_pattern_count)) {
+    const std::string& pattern = patterns.emplace_back(validate_text(value, value.to_string()));
+    const std::string name = pattern.substr(0, pattern.find('='));
+    if (name.empty() || name.find(' ') != std::string::npos)
+      value.throw_error(R"(expected "NAME" or "NAME=VALUE" without a space before "=", such as "Filter-Id=unpaid*")");
+  }
+}
+
+void read_service_mapping(const ConfigValue& table, GroupOptions& options) {
+  read_patterns(table, "block_attributes", options.block_attributes);
+  read_patterns(table, "ignored_attributes", options.ignored_attributes);
+  options.default_rates = read_default_rates(table);
+  const std::optional<ConfigValue> array = table.find("block_prefixes");
+  if (!array) return;
+  options.block_prefixes.clear();
+  for (const ConfigValue& value : array->to_array(0, max_pattern_count)) {
+    const IpPrefix& prefix = options.block_prefixes.emplace_back(read_route_prefix(value));
+    if (!prefix.address.is_ipv4()) value.throw_error("expected an IPv4 prefix");
+  }
+}
+
+std::string format_patterns(const char* key, std::vector<std::string> patterns) {
+  std::ranges::transform(patterns, patterns.begin(), quote_text);
+  return fmt::format("{} = [{}]\n", key, fmt::join(patterns, ", "));
+}
+
+// Omits the keys that have their default.
+std::string format_optional_keys(const GroupOptions& options) {
+  const GroupOptions defaults;
+  std::string text = format_default_rates(options.default_rates);
+  if (!options.password.empty()) text += fmt::format("password = {}\n", quote_text(options.password));
+  if (options.requires_message_authenticator)
+    text += fmt::format("require_message_authenticator = {}\n", *options.requires_message_authenticator);
+  if (options.block_attributes != defaults.block_attributes)
+    text += format_patterns("block_attributes", options.block_attributes);
+  if (!options.ignored_attributes.empty()) text += format_patterns("ignored_attributes", options.ignored_attributes);
+  if (options.block_prefixes != defaults.block_prefixes)
+    text += fmt::format("block_prefixes = {}\n", format_addresses(options.block_prefixes));
+  return text;
+}
+
 }  // namespace
+
+// A word that only appears within a value is not enough: "block-smtp" is a filter for subscribers who pay.
+std::vector<std::string> list_default_block_attributes() {
+  std::vector<std::string> patterns;
+  for (const char* name : {"Filter-Id", "Framed-Pool", "Mikrotik-Address-List"}) {
+    for (const char* value : {"reject", "reject_[0-9]*", "SpLBL_*", "blocked", "suspended", "delinquent", "inactive",
+                              "disabled", "expired", "unpaid", "walled*garden"})
+      patterns.push_back(fmt::format("{}={}", name, value));
+  }
+  return patterns;
+}
 
 GroupOptions read_group_options(const ConfigValue& table) {
   GroupOptions options{read_servers(table, "authorization_servers"), read_servers(table, "accounting_servers")};
@@ -75,6 +131,9 @@ GroupOptions read_group_options(const ConfigValue& table) {
   if (const auto value = table.find("authorization_interval_s"))
     options.authorization_interval = value->to_integer(1, 86400) * 1s;
   if (const auto value = table.find("interim_interval_s")) options.interim_interval = value->to_integer(1, 86400) * 1s;
+  if (const auto value = table.find("require_message_authenticator"))
+    options.requires_message_authenticator = value->to_bool();
+  read_service_mapping(table, options);
   return options;
 }
 
@@ -91,8 +150,7 @@ interim_interval_s = {}
                      format_addresses(options.authorization_servers), format_addresses(options.accounting_servers),
                      format_addresses(options.coa_clients), secret_file, options.nas_address.to_string(),
                      quote_text(options.nas_identifier), options.authorization_interval / 1s,
-                     options.interim_interval / 1s,
-                     options.password.empty() ? "" : "password = " + quote_text(options.password) + '\n');
+                     options.interim_interval / 1s, format_optional_keys(options));
 }
 
 std::vector<IpAddress> list_peer_addresses(const GroupOptions& options) {
@@ -113,6 +171,8 @@ Config read_config(const ConfigFile& file) {
                 .group_key = read_configured_keyring(root.get("group_key_file")),
                 .ledger = read_etcd_options(root.get("ledger"))};
   if (const auto value = root.find("coa_address")) config.coa_address = read_specific_address(*value);
+  if (const auto array = root.find("subscriber_prefixes"))
+    std::ranges::transform(array->to_array(), std::back_inserter(config.subscriber_prefixes), read_route_prefix);
   file.reject_unknown_keys();
   return config;
 }

@@ -10,8 +10,14 @@
 #include "base/time.h"
 #include "crypto/group_keyring.h"
 #include "ledger/etcd/etcd_options.h"
+#include "provisioning/default_rates.h"
 
 namespace stackbond::radius {
+
+inline constexpr size_t max_server_count = 8;
+
+// Returns the values of Filter-Id, Framed-Pool and Mikrotik-Address-List with which billing systems usually block.
+std::vector<std::string> list_default_block_attributes();
 
 // The keys that are the same on every host, and form the table `radius` of a plan.
 struct GroupOptions {
@@ -27,6 +33,15 @@ struct GroupOptions {
   std::string password;
   Duration authorization_interval = 3600s;
   Duration interim_interval = 600s;
+  // Whether answers, CoA-Requests and Disconnect-Requests must have a Message-Authenticator. Without a value, only an
+  // answer must, and only once its server has sent one in an answer with the same code.
+  std::optional<bool> requires_message_authenticator;
+  // Each is "NAME" or "NAME=VALUE", with the wildcards of a shell.
+  std::vector<std::string> block_attributes = list_default_block_attributes();
+  std::vector<std::string> ignored_attributes;
+  // A Framed-IP-Address in one of these blocks, unless a pool has it. The default covers Splynx's reject pools.
+  std::vector<IpPrefix> block_prefixes{{IpAddress::from_ipv4(0x0afa'0000), 16}};
+  DefaultRates default_rates;
 };
 
 struct Config {
@@ -36,6 +51,8 @@ struct Config {
   std::filesystem::path group_key_path;
   GroupKeyring group_key;
   EtcdOptions ledger;
+  // See LedgerClient.
+  std::vector<IpPrefix> subscriber_prefixes;
 };
 
 GroupOptions read_group_options(const ConfigValue& table);

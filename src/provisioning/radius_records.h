@@ -13,8 +13,8 @@ namespace stackbond::radius {
 
 // Holds the name of the instance that talks to the RADIUS servers, which rewrites it to renew its lease.
 inline constexpr std::string_view leader_key = "/stackbond/v1/radius/leader";
-// Only its revision matters; see AnswerWriter.
-inline constexpr std::string_view answer_fence_key = "/stackbond/v1/radius/answer_fence";
+// Only its revision matters; see StoredState.
+inline constexpr std::string_view leader_fence_key = "/stackbond/v1/radius/answer_fence";
 // Followed by a name. Each holds an InstanceStatus.
 inline constexpr std::string_view instance_prefix = "/stackbond/v1/radius/instances/";
 inline constexpr Duration status_interval = 5s;
@@ -36,6 +36,11 @@ inline std::string make_authorization_key(BundleId id) {
 
 // Returns the state in `record`, completed by what an earlier release has stored only in `authorization`.
 SubscriberState get_subscriber_state(const ledger::BundleRecord& record, const Authorization& authorization);
+
+// Returns the identifier of the site's session, or 0 while it is offline. A change of owner keeps it.
+inline uint64_t get_online_session_id(const ledger::BundleRecord& record) {
+  return record.owner_id() != 0 || record.is_resigned() ? record.session().id() : 0;
+}
 
 // Returns the Acct-Session-Id.
 inline std::string format_session_id(BundleId id, const AccountingSession& session) {

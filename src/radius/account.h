@@ -2,10 +2,10 @@
 
 // The accounting sessions of one subscriber. Each byte of its totals is assigned to exactly one session.
 
+#include "base/time.h"
+#include "ledger/history_records.h"
 #include "ledger/radius.pb.h"
-#include "provisioning/provisioning.h"
-#include "provisioning/radius_config.h"
-#include "radius/packet.h"
+#include "ledger/records.pb.h"
 
 namespace stackbond::radius {
 
@@ -13,17 +13,12 @@ namespace stackbond::radius {
 inline constexpr int max_unacknowledged_session_count = 16;
 
 // Assigns new usage to the open session, and stops and starts sessions to match `record`. Totals that are lower than
-// earlier ones, as after the failure of a gateway, add nothing. `elapsed_time` is the monotonic time since the
-// previous update of `account`, if it is known.
+// earlier ones add nothing. `elapsed_time` is the monotonic time since the previous update of `account`, if it is
+// known. With `splits_session`, the open session stops although the site's session continues, and another one starts.
 void update_account(Account& account, const ledger::BundleRecord& record, const provisioning::UsageTotals& totals,
-                    WallTime now, std::optional<Duration> elapsed_time);
+                    WallTime now, std::optional<Duration> elapsed_time, bool splits_session);
 
-// Returns the Start, the Stop or an Interim-Update of the oldest session, which must exist.
-Packet make_accounting_request(const GroupOptions& options, BundleId id, const std::string& name,
-                               const Account& account, WallTime now);
-
-// Records the response to the request that was made when the oldest session was `sent_session`. Returns false if the
-// account has nothing further to report.
-bool acknowledge_request(Account& account, const AccountingSession& sent_session);
+// Converts an account that release 0.3.0 or an earlier one has stored.
+void upgrade_account(Account& account);
 
 }  // namespace stackbond::radius

@@ -1,82 +1,123 @@
 #include "radius/answer_writer.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "provisioning/radius_records.h"
-#include "radius/settings.h"
+#include "radius/service_mapping.h"
+#include "radius/subscriber_update.h"
 
 namespace stackbond::radius {
 namespace {
 
-// A challenge counts as a rejection (RFC 2865, section 4.4). A rejected subscriber keeps its other settings.
-Settings parse_answer(const Packet& response, const Settings& previous_answer) {
-  const bool is_accepted = response.code == Code::access_accept;
-  Settings answer = is_accepted ? parse_settings(response) : previous_answer;
-  answer.set_is_suspended(!is_accepted);
-  return answer;
+// One answer, over as many attempts as it takes.
+struct AnswerTask {
+  const Answer* answer;
+  Service service;
+  // Why the ledger has refused the earlier attempts. The second attempt has only the rates, and the third no setting.
+  std::vector<std::string> conflicts;
+
+  [[nodiscard]] bool is_accepted() const { return answer->response.code == Code::access_accept; }
+  [[nodiscard]] bool is_refusal() const { return !is_accepted() || !service.block_cause.empty(); }
+};
+
+std::string describe_error(const AnswerTask& task) {
+  constexpr size_t max_cause_count = 4;
+  std::vector<std::string> causes = task.conflicts;
+  if (!task.is_refusal()) {
+    causes.insert(causes.end(), task.service.invalid_values.begin(), task.service.invalid_values.end());
+    for (const std::string& attribute : task.service.unknown_attributes)
+      causes.push_back(attribute + " is in neither block_attributes nor ignored_attributes");
+  }
+  causes.resize(std::min(causes.size(), max_cause_count));
+  return fmt::format("{}", fmt::join(causes, "; "));
+}
+
+SubscriberChange plan_settings(SubscriberSnapshot& snapshot, const AnswerTask& task, const GroupOptions& options,
+                               WallTime now) {
+  if (task.conflicts.size() > 1) return {.name = snapshot.record.name()};
+  if (task.is_refusal()) return plan_suspension(snapshot, now);
+  Settings settings = task.service.settings;
+  if (task.conflicts.empty() && task.service.is_understood()) {
+    const bool is_coa_newer = snapshot.state.latest_request().arrival_time() != task.answer->coa_arrival_time;
+    return plan_acceptance(snapshot, std::move(settings), options.default_rates, is_coa_newer, now);
+  }
+  if (!task.conflicts.empty()) settings.clear_ipv4_address();
+  return plan_partial_acceptance(snapshot, settings, now);
+}
+
+SubscriberChange plan_answer(SubscriberSnapshot& snapshot, const AnswerTask& task, const GroupOptions& options,
+                             WallTime now) {
+  // An earlier release did not reserve the prefixes that its CoA replaced, so they may be the cause of the conflict.
+  if (!task.conflicts.empty() && snapshot.state.has_coa() && !snapshot.record.radius_state().has_coa())
+    snapshot.state.mutable_coa()->mutable_base()->clear_routed_prefixes();
+  const SubscriberChange change = plan_settings(snapshot, task, options, now);
+  Authorization& authorization = snapshot.authorization;
+  authorization.set_error(describe_error(task));
+  if (task.is_refusal() || !snapshot.state.answer().is_suspended())
+    authorization.set_block_cause(task.service.block_cause);
+  if (task.is_accepted()) {
+    const std::vector<std::string> classes = task.answer->response.list_values("Class");
+    authorization.mutable_classes()->Assign(classes.begin(), classes.end());
+  }
+  return attach_snapshot(change, snapshot);
+}
+
+std::vector<AnswerTask> make_tasks(LedgerClient& ledger, const GroupOptions& options,
+                                   const std::vector<Answer>& answers) {
+  std::optional<std::vector<Pool>> pools;
+  const auto is_pool_address = [&](uint32_t address) {
+    if (!pools) pools = read_pools(ledger);
+    return std::ranges::any_of(*pools,
+                               [&](const Pool& pool) { return PrefixRange(pool.ipv4_prefix).contains(address); });
+  };
+  std::vector<AnswerTask> tasks;
+  for (const Answer& answer : answers) {
+    AnswerTask& task = tasks.emplace_back(AnswerTask{&answer});
+    if (task.is_accepted()) task.service = map_attributes(answer.response.attributes, options, is_pool_address);
+  }
+  return tasks;
 }
 
 }  // namespace
 
-void AnswerWriter::fence_earlier_writers() {
-  while (fence_.revision == 0) {
-    const KeyValue entry = ledger_.read_keys({std::string(answer_fence_key)}).front();
-    fence_ = {entry.key, ledger_.commit_transactions({make_replacement(entry, "")}).front().revision};
-  }
-}
-
-std::set<BundleId> AnswerWriter::apply_answers(std::vector<Answer> answers) {
-  std::set<BundleId> failed_ids;
-  while (!answers.empty()) {
-    if (ledger_.read_keys({fence_.key}).front().revision != fence_.revision)
-      throw std::runtime_error("another instance has become the leader since the requests were sent");
+std::map<BundleId, AnswerResult> apply_answers(LedgerClient& ledger, const GroupOptions& options,
+                                               const Transaction::Condition& fence,
+                                               const std::vector<Answer>& answers) {
+  constexpr size_t max_attempt_count = 3;
+  std::map<BundleId, AnswerResult> results;
+  for (std::vector<AnswerTask> tasks = make_tasks(ledger, options, answers); !tasks.empty();) {
+    if (ledger.read_keys({fence.key}).front().revision != fence.revision)
+      throw std::runtime_error("another instance has become the leader");
     std::vector<BundleId> ids;
-    std::ranges::transform(answers, std::back_inserter(ids), &Answer::id);
-    std::vector<SubscriberSnapshot> snapshots = read_snapshots(ledger_, ids);
-    std::vector<Answer> planned;
+    for (const AnswerTask& task : tasks) ids.push_back(task.answer->id);
+    std::vector<AnswerTask> planned_tasks;
     std::vector<SubscriberChange> changes;
-    for (size_t index = 0; index < answers.size(); ++index) {
-      SubscriberSnapshot& snapshot = snapshots[index];
+    auto next_task = tasks.begin();
+    for (SubscriberSnapshot& snapshot : read_snapshots(ledger, ids)) {
+      AnswerTask& task = *next_task++;
+      const std::string previous_error = snapshot.authorization.error();
+      SubscriberChange change = plan_answer(snapshot, task, options, ledger.create_stamp().time);
+      const std::string& error = snapshot.authorization.error();
+      results[snapshot.id] = {snapshot.authorization.classes(), task.is_accepted(),
+                              snapshot.state.answer().is_suspended(), !error.empty(),
+                              !task.conflicts.empty() || !task.service.invalid_values.empty()};
       if (snapshot.revision == 0 || snapshot.record.is_removed()) continue;
-      SubscriberChange change = plan_change(snapshot, answers[index]);
-      if (!answers[index].error.empty()) failed_ids.insert(snapshot.id);
       if (change.additions.writes.empty() && is_equal(snapshot.state, snapshot.record.radius_state())) continue;
+      if (!error.empty() && previous_error.empty())
+        spdlog::warn("cannot apply a RADIUS answer in full: subscriber={} cause={}", change.name, error);
+      change.additions.conditions.push_back(fence);
       changes.push_back(std::move(change));
-      planned.push_back(std::move(answers[index]));
+      planned_tasks.push_back(std::move(task));
     }
-    const ChangeResult result = apply_changes(ledger_, changes);
-    answers.clear();
-    for (const size_t index : result.outdated_indexes) answers.push_back(planned[index]);
+    const ChangeResult result = apply_changes(ledger, changes);
+    tasks.clear();
+    for (const size_t index : result.outdated_indexes) tasks.push_back(planned_tasks[index]);
     for (const auto& [index, error] : result.errors) {
-      if (planned[index].error.empty()) answers.emplace_back(planned[index]).error = error;
+      planned_tasks[index].conflicts.push_back(error);
+      if (planned_tasks[index].conflicts.size() < max_attempt_count) tasks.push_back(planned_tasks[index]);
     }
   }
-  return failed_ids;
-}
-
-SubscriberChange AnswerWriter::plan_change(SubscriberSnapshot& snapshot, Answer& answer) const {
-  SubscriberChange change{.name = snapshot.record.name()};
-  // An earlier release did not reserve the prefixes that its CoA replaced, so they may be the cause of the error.
-  if (!answer.error.empty() && snapshot.state.has_coa() && !snapshot.record.radius_state().has_coa())
-    snapshot.state.mutable_coa()->mutable_base()->clear_routed_prefixes();
-  try {
-    if (answer.error.empty()) {
-      const Settings settings = parse_answer(answer.response, snapshot.state.answer());
-      validate_change(make_change(change.name, {}, settings));
-      const bool is_coa_newer = snapshot.state.latest_request().arrival_time() != answer.request_arrival_time;
-      change = plan_answer(snapshot, settings, is_coa_newer, ledger_.create_stamp().time);
-    }
-  } catch (const std::invalid_argument& error) {
-    answer.error = error.what();
-  }
-  if (!answer.error.empty() && answer.error != snapshot.authorization.error())
-    spdlog::warn("cannot apply a RADIUS answer: subscriber={} cause={}", to_underlying(answer.id), answer.error);
-  snapshot.authorization.set_error(answer.error);
-  const std::vector<std::string> classes = answer.response.list_values("Class");
-  snapshot.authorization.mutable_classes()->Assign(classes.begin(), classes.end());
-  change = attach_snapshot(std::move(change), snapshot);
-  change.additions.conditions.push_back(fence_);
-  return change;
+  return results;
 }
 
 }  // namespace stackbond::radius

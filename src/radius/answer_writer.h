@@ -1,36 +1,35 @@
 #pragma once
 
-#include <set>
-
+#include "provisioning/ledger_client.h"
+#include "provisioning/radius_config.h"
 #include "radius/packet.h"
-#include "radius/subscriber_update.h"
 
 namespace stackbond::radius {
 
+// An Access-Accept, or a rejection that counts.
 struct Answer {
   BundleId id{};
   Packet response;
   // The arrival_time of the subscriber's latest CoA or Disconnect request before the Access-Request.
-  int64_t request_arrival_time = 0;
-  // Why it cannot be applied, once that is known.
-  std::string error;
+  int64_t coa_arrival_time = 0;
 };
 
-// Applies the answers to Access-Requests to the ledger. Its functions throw LedgerTimeout.
-class AnswerWriter {
- public:
-  explicit AnswerWriter(LedgerClient& ledger) : ledger_(ledger) {}
-
-  // Call it before a request is sent. No earlier writer, such as that of a paused leader, can write afterwards.
-  void fence_earlier_writers();
-  // Returns the subscribers whose answers cannot be applied. Throws std::runtime_error if this writer is fenced.
-  std::set<BundleId> apply_answers(std::vector<Answer> answers);
-
- private:
-  SubscriberChange plan_change(SubscriberSnapshot& snapshot, Answer& answer) const;
-
-  LedgerClient& ledger_;
-  Transaction::Condition fence_;
+// What the ledger has after an answer.
+struct AnswerResult {
+  // Of the latest Access-Accept.
+  google::protobuf::RepeatedPtrField<std::string> classes;
+  // The answer is an Access-Accept, which may block.
+  bool is_accepted = false;
+  // RADIUS has suspended the subscriber.
+  bool is_refused = false;
+  // The answer was not applied in full.
+  bool has_error = false;
+  // That may end without a change of this service's configuration.
+  bool needs_retry = false;
 };
+
+// Returns a result for each answer. Blocks. Throws LedgerTimeout, and std::runtime_error once `fence` does not hold.
+std::map<BundleId, AnswerResult> apply_answers(LedgerClient& ledger, const GroupOptions& options,
+                                               const Transaction::Condition& fence, const std::vector<Answer>& answers);
 
 }  // namespace stackbond::radius

@@ -4,9 +4,8 @@
 
 #include "provisioning/provisioning_keys.h"
 #include "provisioning/radius_records.h"
-#include "radius/client.h"
-#include "radius/schedule.h"
-#include "radius/settings.h"
+#include "radius/requests.h"
+#include "radius/service_mapping.h"
 
 namespace stackbond::radius {
 namespace {
@@ -33,17 +32,19 @@ struct Refusal : std::runtime_error {
 };
 
 // Those that request no change.
-const std::set<std::string> identification_attributes{
-    "Acct-Session-Id", "Acct-Terminate-Cause", "Event-Timestamp", "Framed-IP-Address", "NAS-IP-Address",
-    "NAS-Identifier",  "NAS-IPv6-Address",     "Proxy-State",     "Reply-Message",     "State",
-    "User-Name"};
+const std::set<std::string> identification_attributes{"Acct-Session-Id", "Acct-Terminate-Cause",
+                                                      "Event-Timestamp", "Framed-IP-Address",
+                                                      "NAS-IP-Address",  "Calling-Station-Id",
+                                                      "NAS-Port",        "NAS-Port-Type",
+                                                      "NAS-Identifier",  "NAS-IPv6-Address",
+                                                      "Proxy-State",     "Reply-Message",
+                                                      "State",           "User-Name"};
 
-RequestStamp make_request_stamp(const BlockingSocket::Datagram& datagram, const Packet& request) {
-  constexpr size_t authenticator_offset = 4;
-  constexpr size_t authenticator_size = 16;
+RequestStamp make_request_stamp(const ReceivedDatagram& datagram, const Packet& request) {
   RequestStamp stamp;
   stamp.set_source(datagram.source.to_string());
-  stamp.set_authenticator(datagram.bytes.substr(authenticator_offset, authenticator_size));
+  stamp.set_authenticator(std::string(peek_authenticator(datagram.bytes)));
+  stamp.set_is_disconnect(request.code == Code::disconnect_request);
   stamp.set_arrival_time(to_stored_time(datagram.arrival_time));
   stamp.set_event_time(
       to_stored_time(WallTime(std::chrono::seconds(std::stoll(request.find_value("Event-Timestamp").value_or("0"))))));
@@ -68,7 +69,7 @@ void check_request_order(const RequestStamp& stamp, const RequestStamp& latest, 
 
 }  // namespace
 
-std::optional<std::string> CoaServer::handle_datagram(const BlockingSocket::Datagram& datagram, TimePoint now) {
+std::optional<std::string> CoaServer::handle_datagram(const ReceivedDatagram& datagram, TimePoint now) {
   try {
     const Packet request = authenticate_request(datagram);
     std::erase_if(recent_responses_, [&](const auto& entry) { return now - entry.second.time > response_cache_time; });
@@ -85,12 +86,14 @@ std::optional<std::string> CoaServer::handle_datagram(const BlockingSocket::Data
   }
 }
 
-Packet CoaServer::authenticate_request(const BlockingSocket::Datagram& datagram) const {
+Packet CoaServer::authenticate_request(const ReceivedDatagram& datagram) const {
   if (std::ranges::count(options_.coa_clients, datagram.source.address) == 0)
     throw std::invalid_argument("the source is not in coa_clients");
   Packet request = codec_.decode_request(datagram.bytes);
   if (request.code != Code::coa_request && request.code != Code::disconnect_request)
     throw std::invalid_argument("the packet is neither a CoA-Request nor a Disconnect-Request");
+  if (!request.has_message_authenticator && options_.requires_message_authenticator.value_or(false))
+    throw std::invalid_argument("the packet has no Message-Authenticator; see require_message_authenticator");
   if (const std::optional<std::string> timestamp = request.find_value("Event-Timestamp")) {
     const WallTime time{std::chrono::seconds(std::stoll(*timestamp))};
     if (std::chrono::abs(time - ledger_.create_stamp().time) > max_timestamp_offset) {
@@ -104,7 +107,7 @@ Packet CoaServer::authenticate_request(const BlockingSocket::Datagram& datagram)
 Packet CoaServer::answer_request(const Packet& request, const RequestStamp& stamp) {
   const bool is_coa = request.code == Code::coa_request;
   const char* kind = is_coa ? "CoA" : "Disconnect";
-  Packet response{is_coa ? Code::coa_ack : Code::disconnect_ack};
+  Packet response{is_coa ? Code::coa_ack : Code::disconnect_ack, {}, request.has_message_authenticator};
   std::ranges::copy_if(request.attributes, std::back_inserter(response.attributes),
                        [](const Attribute& echoed) { return echoed.name == "State" || echoed.name == "Proxy-State"; });
   const auto refuse_request = [&](ErrorCause cause, const char* message) {
@@ -129,14 +132,15 @@ Packet CoaServer::answer_request(const Packet& request, const RequestStamp& stam
 }
 
 void CoaServer::check_attributes(const Packet& request) const {
-  const std::vector<Attribute> nas_attributes = make_request(request.code, options_).attributes;
+  const std::vector<Attribute> nas_attributes = list_nas_attributes(options_);
   for (const Attribute& attribute : request.attributes) {
     const std::string& name = attribute.name;
-    if (!identification_attributes.contains(name) && (request.code != Code::coa_request || !is_setting(name))) {
+    if (!identification_attributes.contains(name) &&
+        (request.code != Code::coa_request || !is_mapped(attribute, options_))) {
       throw Refusal(name == "Service-Type" ? ErrorCause::unsupported_service : ErrorCause::unsupported_attribute,
                     name + " is not supported");
     }
-    if (name.starts_with("NAS-") && std::ranges::count(nas_attributes, attribute) == 0)
+    if (name.starts_with("NAS-") && !name.starts_with("NAS-Port") && std::ranges::count(nas_attributes, attribute) == 0)
       throw Refusal(ErrorCause::nas_identification_mismatch, name + " is not that of this group");
   }
 }
@@ -159,15 +163,34 @@ void CoaServer::check_session(const Packet& request, const SubscriberSnapshot& s
   const std::optional<std::string> address = request.find_value("Framed-IP-Address");
   const BundleId id = subscriber.id;
   const auto account = parse_ledger_record<Account>(ledger_.read_keys({make_account_key(id)}).front());
+  const std::string id_text = std::to_string(to_underlying(id));
   const uint64_t online_session_id = get_online_session_id(subscriber.record);
   const AccountingSession* session = find_open_session(account);
   const bool is_accounted = session != nullptr && session->bundle_session_id() == online_session_id;
   if (online_session_id == 0 || (name && name != subscriber.record.name()) ||
+      request.find_value("NAS-Port").value_or(id_text) != id_text ||
+      request.find_value("Calling-Station-Id").value_or(subscriber.record.name()) != subscriber.record.name() ||
       (address && parse_ipv4_address(*address) != subscriber.record.ipv4_address()) ||
       (session_id && (!is_accounted || session_id != format_session_id(id, *session)))) {
     throw Refusal(ErrorCause::session_context_not_found,
                   "no session matches " + quote_input(name.value_or(session_id.value_or(address.value_or("")))));
   }
+}
+
+SubscriberChange CoaServer::plan_request(const Packet& request, SubscriberSnapshot& snapshot) {
+  std::vector<Attribute> attributes = request.attributes;
+  std::erase_if(attributes,
+                [](const Attribute& attribute) { return identification_attributes.contains(attribute.name); });
+  const Service service = map_attributes(attributes, options_, {});
+  if (!service.block_cause.empty()) {
+    snapshot.authorization.set_block_cause(service.block_cause);
+    // As an answer, the block ends with the next Access-Accept that has none.
+    SubscriberChange change = plan_suspension(snapshot, ledger_.create_stamp().time);
+    change.is_suspended = true;
+    return change;
+  }
+  if (!service.invalid_values.empty()) throw std::invalid_argument(service.invalid_values.front());
+  return plan_coa(snapshot, service.settings, options_.authorization_servers.empty());
 }
 
 void CoaServer::apply_request(const Packet& request, const RequestStamp& stamp) {
@@ -184,11 +207,8 @@ void CoaServer::apply_request(const Packet& request, const RequestStamp& stamp) 
     session_id = snapshot.record.session().id();
     check_request_order(stamp, snapshot.state.latest_request(), ledger_.create_stamp().time);
     *snapshot.state.mutable_latest_request() = stamp;
-    Settings settings = parse_settings(request);
-    // In this request, the address only identifies the session.
-    settings.clear_ipv4_address();
-    const SubscriberChange change = is_coa ? plan_coa(snapshot, settings, options_.authorization_servers.empty())
-                                           : SubscriberChange{.name = name, .ended_session_id = session_id};
+    const SubscriberChange change =
+        is_coa ? plan_request(request, snapshot) : SubscriberChange{.name = name, .ended_session_id = session_id};
     const ChangeResult result = apply_changes(ledger_, {attach_snapshot(change, snapshot)});
     if (!result.errors.empty()) throw std::runtime_error(result.errors.begin()->second);
     if (result.outdated_indexes.empty())

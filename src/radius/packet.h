@@ -1,7 +1,6 @@
 #pragma once
 
-// RADIUS packets. FreeRADIUS's client library encodes, signs, verifies and parses them. Thread-safe.
-
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,8 +24,8 @@ enum class Code : uint8_t {
   coa_nak = 45,
 };
 
-// The name is that of FreeRADIUS's dictionary. A number, an enumerator and a time are decimal, and binary data is
-// hexadecimal after "0x".
+// The name is that of dictionary.h. A number, an enumerator and a time are decimal, and binary data is hexadecimal
+// after "0x".
 struct Attribute {
   std::string name;
   std::string value;
@@ -34,33 +33,29 @@ struct Attribute {
   friend bool operator==(const Attribute&, const Attribute&) = default;
 };
 
-// Its attributes do not include the Message-Authenticator. Every packet except those of accounting must have one.
 struct Packet {
   Code code{};
+  // Without the Message-Authenticator.
   std::vector<Attribute> attributes;
+  // The encoder adds none to an accounting packet, which the authenticator in its header covers.
+  bool has_message_authenticator = true;
 
-  [[nodiscard]] std::optional<std::string> find_value(std::string_view name) const;
-  [[nodiscard]] std::vector<std::string> list_values(std::string_view name) const;
+  [[nodiscard]] std::optional<std::string> find_value(std::string_view name) const {
+    for (const Attribute& attribute : attributes) {
+      if (attribute.name == name) return attribute.value;
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] std::vector<std::string> list_values(std::string_view name) const {
+    std::vector<std::string> values;
+    for (const Attribute& attribute : attributes) {
+      if (attribute.name == name) values.push_back(attribute.value);
+    }
+    return values;
+  }
 
   friend bool operator==(const Packet&, const Packet&) = default;
 };
-
-// Converts between packets and datagrams. Its functions throw std::invalid_argument, which names the cause.
-class Codec {
- public:
-  // Throws std::runtime_error if the dictionary is unreadable.
-  explicit Codec(std::string secret);
-
-  [[nodiscard]] std::string encode_request(const Packet& packet, uint8_t identifier) const;
-  [[nodiscard]] std::string encode_response(const Packet& packet, std::string_view request_datagram) const;
-  [[nodiscard]] Packet decode_request(std::string_view datagram) const;
-  [[nodiscard]] Packet decode_response(std::string_view datagram, std::string_view request_datagram) const;
-
- private:
-  std::string secret_;
-};
-
-// Returns the identifier of an unverified datagram, or nothing if it is too short.
-std::optional<uint8_t> peek_identifier(std::string_view datagram);
 
 }  // namespace stackbond::radius

@@ -7,7 +7,6 @@ namespace {
 
 // More at once would overflow a server's socket buffer of the default size.
 constexpr size_t max_burst_size = 64;
-constexpr Duration burst_interval = 50ms;
 
 }  // namespace
 

@@ -12,6 +12,9 @@ namespace stackbond::radius {
 // each response, as of an Access-Reject, does not limit the throughput, and a slow server gets no timeouts.
 class SendWindow {
  public:
+  // A closed window is checked again after this time, unless a response arrives.
+  static constexpr Duration burst_interval = 50ms;
+
   // A request counts for at most `timeout`.
   explicit SendWindow(Duration timeout) : timeout_(timeout) {}
 

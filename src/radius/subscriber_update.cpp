@@ -3,8 +3,6 @@
 #include "ledger/keys.h"
 #include "provisioning/coa_override.h"
 #include "provisioning/radius_records.h"
-#include "radius/schedule.h"
-#include "radius/settings.h"
 
 namespace stackbond::radius {
 namespace {
@@ -33,7 +31,52 @@ void apply_override(const ledger::BundleRecord& record, CoaOverride& coa, Subscr
   overlay_change(make_change(record.name(), {}, coa.settings()), change);
 }
 
+// Returns `base` with the fields that `overlay` has.
+Settings merge_settings(Settings base, const Settings& overlay) {
+  if (!overlay.routed_prefixes().empty()) base.clear_routed_prefixes();
+  base.MergeFrom(overlay);
+  return base;
+}
+
+// 0 is unlimited.
+bool is_lower_rate(uint32_t rate, uint32_t other_rate) { return rate != 0 && (other_rate == 0 || rate < other_rate); }
+
+// Returns the change that gives the subscriber the lasting settings of `overlay`. Its CoA ends unless `keeps_coa`.
+SubscriberChange plan_lasting_change(SubscriberSnapshot& snapshot, const SubscriberChange& overlay, bool keeps_coa) {
+  SubscriberState& state = snapshot.state;
+  SubscriberChange change = make_coa_reversal(snapshot.record, state.coa());
+  overlay_change(overlay, change);
+  if (keeps_coa && state.has_coa() && !has_expired_coa(snapshot.record, state)) {
+    apply_override(snapshot.record, *state.mutable_coa(), change);
+  } else {
+    state.clear_coa();
+  }
+  return change;
+}
+
+// Returns false if the stored answer is the same.
+bool store_answer(SubscriberState& state, const Settings& answer, WallTime now) {
+  if (is_equal(answer, state.answer())) return false;
+  *state.mutable_answer() = answer;
+  state.set_answer_time(to_stored_time(now));
+  return true;
+}
+
 }  // namespace
+
+SubscriberChange make_change(const std::string& name, const Settings& previous, const Settings& settings) {
+  SubscriberChange change{.name = name};
+  if (settings.has_ipv4_address()) change.ipv4_address = settings.ipv4_address();
+  if (!settings.routed_prefixes().empty() || !previous.routed_prefixes().empty())
+    std::ranges::transform(settings.routed_prefixes(), std::back_inserter(change.routed_prefixes.emplace()),
+                           parse_prefix);
+  if (settings.has_down_rate_kbps() || previous.has_down_rate_kbps()) change.down_rate_kbps = settings.down_rate_kbps();
+  if (settings.has_up_rate_kbps() || previous.has_up_rate_kbps()) change.up_rate_kbps = settings.up_rate_kbps();
+  if (settings.has_is_suspended() &&
+      (!previous.has_is_suspended() || previous.is_suspended() != settings.is_suspended()))
+    change.is_suspended = settings.is_suspended();
+  return change;
+}
 
 std::vector<SubscriberSnapshot> read_snapshots(LedgerClient& ledger, const std::vector<BundleId>& ids) {
   std::vector<std::string> keys;
@@ -62,22 +105,42 @@ SubscriberChange plan_expiry(SubscriberSnapshot& snapshot) {
   return change;
 }
 
-SubscriberChange plan_answer(SubscriberSnapshot& snapshot, const Settings& answer, bool is_coa_newer, WallTime now) {
-  const ledger::BundleRecord& record = snapshot.record;
-  SubscriberState& state = snapshot.state;
-  if (is_equal(answer, state.answer())) return plan_expiry(snapshot);
-  const Settings previous_answer = std::exchange(*state.mutable_answer(), answer);
-  state.set_answer_time(to_stored_time(now));
+SubscriberChange plan_suspension(SubscriberSnapshot& snapshot, WallTime now) {
+  Settings answer = snapshot.state.answer();
+  answer.set_is_suspended(true);
+  if (!store_answer(snapshot.state, answer, now)) return plan_expiry(snapshot);
   // No conflict over an address may prevent a suspension, so it changes nothing else.
-  if (answer.is_suspended()) return {.name = record.name(), .is_suspended = true};
-  SubscriberChange change = make_coa_reversal(record, state.coa());
-  overlay_change(make_change(record.name(), previous_answer, answer), change);
-  if (is_coa_newer && state.has_coa() && !has_expired_coa(record, state)) {
-    apply_override(record, *state.mutable_coa(), change);
-  } else {
-    state.clear_coa();
-  }
-  return change;
+  return {.name = snapshot.record.name(), .is_suspended = true};
+}
+
+SubscriberChange plan_acceptance(SubscriberSnapshot& snapshot, Settings answer, const DefaultRates& default_rates,
+                                 bool is_coa_newer, WallTime now) {
+  answer.set_is_suspended(false);
+  const Settings previous = snapshot.state.answer();
+  if (!store_answer(snapshot.state, answer, now)) return plan_expiry(snapshot);
+  SubscriberChange change = make_change(snapshot.record.name(), previous, answer);
+  if (change.down_rate_kbps && !answer.has_down_rate_kbps()) change.down_rate_kbps = default_rates.down_rate_kbps;
+  if (change.up_rate_kbps && !answer.has_up_rate_kbps()) change.up_rate_kbps = default_rates.up_rate_kbps;
+  return plan_lasting_change(snapshot, change, is_coa_newer);
+}
+
+SubscriberChange plan_partial_acceptance(SubscriberSnapshot& snapshot, const Settings& settings, WallTime now) {
+  const ledger::BundleRecord& record = snapshot.record;
+  const SubscriberChange reversal = make_coa_reversal(record, snapshot.state.coa());
+  Settings answer = snapshot.state.answer();
+  SubscriberChange change;
+  if (settings.has_ipv4_address() && settings.ipv4_address() != answer.ipv4_address())
+    answer.set_ipv4_address(change.ipv4_address.emplace(settings.ipv4_address()));
+  if (settings.down_rate_kbps() != answer.down_rate_kbps() &&
+      is_lower_rate(settings.down_rate_kbps(), reversal.down_rate_kbps.value_or(record.down_rate_kbps())))
+    answer.set_down_rate_kbps(change.down_rate_kbps.emplace(settings.down_rate_kbps()));
+  if (settings.up_rate_kbps() != answer.up_rate_kbps() &&
+      is_lower_rate(settings.up_rate_kbps(), reversal.up_rate_kbps.value_or(record.up_rate_kbps())))
+    answer.set_up_rate_kbps(change.up_rate_kbps.emplace(settings.up_rate_kbps()));
+  // Without this field, the first answer that is understood resumes the subscriber.
+  if (!answer.has_is_suspended() && !record.is_suspended()) answer.set_is_suspended(false);
+  if (!store_answer(snapshot.state, answer, now)) return plan_expiry(snapshot);
+  return plan_lasting_change(snapshot, change, /*keeps_coa=*/true);
 }
 
 SubscriberChange plan_coa(SubscriberSnapshot& snapshot, const Settings& settings, bool is_permanent) {
@@ -96,8 +159,9 @@ SubscriberChange plan_coa(SubscriberSnapshot& snapshot, const Settings& settings
 SubscriberChange attach_snapshot(SubscriberChange change, const SubscriberSnapshot& snapshot) {
   const KeyValue& entry = snapshot.authorization_entry;
   Authorization authorization = snapshot.authorization;
-  if (snapshot.state.has_answer()) *authorization.mutable_answer() = snapshot.state.answer();
-  authorization.set_answer_time(snapshot.state.answer_time());
+  // `state` has taken over what an earlier release stored in these fields.
+  authorization.clear_answer();
+  authorization.clear_answer_time();
   authorization.clear_coa_settings();
   authorization.clear_coa_session_id();
   Transaction transaction{{{make_bundle_key(snapshot.id), snapshot.revision}, {entry.key, entry.revision}}};
@@ -108,15 +172,22 @@ SubscriberChange attach_snapshot(SubscriberChange change, const SubscriberSnapsh
   return change;
 }
 
-std::string end_expired_coas(LedgerClient& ledger, const std::vector<BundleId>& ids) {
-  std::vector<SubscriberChange> changes;
-  for (SubscriberSnapshot& snapshot : read_snapshots(ledger, ids)) {
-    if (snapshot.record.is_removed()) continue;
-    const SubscriberChange change = plan_expiry(snapshot);
-    changes.push_back(attach_snapshot(change, snapshot));
+std::map<BundleId, std::string> end_expired_coas(LedgerClient& ledger, std::vector<BundleId> ids) {
+  std::map<BundleId, std::string> errors;
+  while (!ids.empty()) {
+    std::vector<BundleId> changed_ids;
+    std::vector<SubscriberChange> changes;
+    for (SubscriberSnapshot& snapshot : read_snapshots(ledger, std::exchange(ids, {}))) {
+      if (snapshot.record.is_removed() || !has_expired_coa(snapshot.record, snapshot.state)) continue;
+      const SubscriberChange change = plan_expiry(snapshot);
+      changes.push_back(attach_snapshot(change, snapshot));
+      changed_ids.push_back(snapshot.id);
+    }
+    const ChangeResult result = apply_changes(ledger, changes);
+    for (const size_t index : result.outdated_indexes) ids.push_back(changed_ids[index]);
+    for (const auto& [index, error] : result.errors) errors[changed_ids[index]] = error;
   }
-  const ChangeResult result = apply_changes(ledger, changes);
-  return result.errors.empty() ? "" : "cannot end a CoA: " + result.errors.begin()->second;
+  return errors;
 }
 
 }  // namespace stackbond::radius

@@ -8,7 +8,7 @@ The site loses power for longer than idle_timeout_s, and dials again. With --con
 import time
 
 from fixture.radius_group import Group
-from fixture.radius_sql import SqlFreeRadius, restart_server
+from fixture.radius_sql import SqlFreeRadius
 from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import poll_until, run_command, wait_until
 
@@ -16,13 +16,6 @@ from fixture.system import poll_until, run_command, wait_until
 def check_service():
     group = Group(WORK_DIRECTORY, "idle_timeout_s = 10")
     server = SqlFreeRadius(group, ["farm"], has_session_check=True)
-    # SQLite's packaged simul_verify_query compares the user name with the group. MySQL's uses SQL-User-Name.
-    path = server.directory / "mods-config/sql/main/sqlite/queries.conf"
-    path.write_text(path.read_text().replace("username = '%{${group_attribute}}'", "username = '%{SQL-User-Name}'"))
-    # docs/radius.md, step 1: sign every rejection.
-    script = r"/^\s*attr_filter.access_reject/a update reply {\n Message-Authenticator := 0x00\n}"
-    run_command(["sed", "-i", script, server.directory / "sites-available/default"])
-    restart_server(server)
     server.run_query("INSERT INTO radcheck VALUES (NULL, 'farm', 'Simultaneous-Use', ':=', '1')")
     group.add_subscriber("farm")
     group.start_connector()

@@ -1,8 +1,8 @@
 #!/usr/bin/python3 -B
-"""RADIUS-8 and CHANGELOG.md: if only accounting returns from an outage, a Start is at most about 45 s later.
+"""RADIUS-8: after an outage, a waiting session does not wait for the Access-Requests of offline subscribers.
 
 A site connects after the RADIUS server has been silent for 75 s. The Access-Requests of 6,000 offline subscribers are
-due. Accounting returns, and authorization does not. --control has 6 offline subscribers.
+due. The server returns, and still ignores those. --control has 6 offline subscribers.
 """
 
 import time
@@ -28,6 +28,7 @@ def check_start_delay():
     time.sleep(75)
     group.start_site("farm")
     time.sleep(15)
+    server.answers["farm"] = b""
     server.is_silent = False
     delay_s = measure_time_until(lambda: server.list_records("farm", "Start"), TIMEOUT_S)
     return delay_s is not None and delay_s <= MAX_DELAY_S, format_result(

@@ -1,8 +1,8 @@
 #!/usr/bin/python3 -B
 """RADIUS-2 and RADIUS-3: with FreeRADIUS as docs/radius.md sets it up, a rejected subscriber is suspended.
 
-The subscriber joe@cedarlink has no account. The policy filter_username rejects it before the guide's DEFAULT entry adds
-the Message-Authenticator. With --control the name is joe.
+The subscriber joe@cedarlink has no account, and the policy filter_username rejects it before any other module runs.
+With --control the name is joe.
 """
 
 import time

@@ -1,7 +1,8 @@
 #!/usr/bin/python3 -B
 """RADIUS-3: a rejected subscriber is asked about every minute, and "suspended within seconds".
 
-Debian's FreeRADIUS rejects 6,000 subscribers, after its default reject_delay of 1 s. With --control reject_delay is 0.
+Debian's FreeRADIUS rejects 6,000 subscribers, after its default reject_delay of 1 s, and accepts one.
+With --control reject_delay is 0.
 """
 
 import time
@@ -16,11 +17,11 @@ NAMES = [f"site{index}" for index in range(6000)]
 
 def check_suspensions():
     group = Group(WORK_DIRECTORY)
-    server = FreeRadius(group, "")
+    server = FreeRadius(group, 'farm Cleartext-Password := "farm"\n')
     if IS_CONTROL:
         run_command(["sed", "-i", "s/reject_delay = 1/reject_delay = 0/", server.directory / "radiusd.conf"])
         restart_server(server)
-    import_subscribers(group, NAMES)
+    import_subscribers(group, [*NAMES, "farm"])
     group.start_connector()
     time.sleep(60)
     print(group.run_ctl("radius status"))

@@ -18,7 +18,7 @@ SERVER_ADDRESSES = ["10.0.0.10", "10.0.0.11", "10.0.0.12"]
 
 def count_suspended_subscribers(group):
     return sum(
-        row["state"] == "suspended" for row in group.run_ctl(f"show bundles --limit {SUBSCRIBER_COUNT}")["bundles"]
+        row["state"] == "suspended" for row in group.run_ctl("show bundles --limit 5000")["bundles"]
     )
 
 
@@ -29,6 +29,9 @@ def test_resumption_with_silent_servers():
     rows = "".join(f"site{index},{public_key}\n" for index in range(SUBSCRIBER_COUNT))
     (WORK_DIRECTORY / "sites.csv").write_text(f"name,public_key\n{rows}")
     group.run_ctl("subscriber import sites.csv")
+    # The acceptance of this account confirms the rejections.
+    group.add_subscriber("farm")
+    servers[0].answers["farm"] = b""
     servers[0].default_answer = REJECT
     group.start_connector(server_addresses=SERVER_ADDRESSES)
     wait_until("all are suspended", lambda: count_suspended_subscribers(group) == SUBSCRIBER_COUNT, 30, interval_s=1)

@@ -2,7 +2,7 @@
 """RADIUS-3: Access-Reject suspends within seconds, also while the server ignores requests about other subscribers.
 
 The server gives no answer for 64 subscribers of one realm, as a proxy whose home server is down does. It answers at
-once for "farm", which it begins to reject. --control has 63 such subscribers.
+once for "farm", which it begins to reject, and for "mill". --control has 63 such subscribers.
 """
 
 import time
@@ -18,7 +18,7 @@ def test_reject_behind_unanswered_requests():
     group = Group(WORK_DIRECTORY)
     server = RadiusServer()
     realm_names = [f"site{index}@wholesale" for index in range(63 if IS_CONTROL else 64)]
-    for name in [*realm_names, "farm"]:
+    for name in [*realm_names, "farm", "mill"]:
         group.add_subscriber(name)
     group.start_site("farm")
     group.start_connector(settings="authorization_interval_s = 10")

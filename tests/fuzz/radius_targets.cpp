@@ -2,8 +2,7 @@
 #include <openssl/hmac.h>
 
 #include "base/check.h"
-#include "radius/authorizer.h"
-#include "radius/coa_server.h"
+#include "radius/requests.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/radius/radius_group.h"
 
@@ -31,33 +30,6 @@ std::string sign_radius_packet(ByteView input, ByteView request_authenticator, c
   return to_byte_string(packet);
 }
 
-// Answers each request with `input`, signed for that request.
-class FuzzedExchange final : public radius::AsyncExchange {
- public:
-  FuzzedExchange(ByteView input, std::string secret) : input_(input), secret_(std::move(secret)) {}
-
-  void start_request(uint32_t key, radius::Packet packet) override {
-    const radius::Codec codec(secret_);
-    const std::string request = codec.encode_request(packet, 0);
-    const ByteView authenticator = view_bytes(request).subspan(radius_authenticator_offset, radius_digest_size);
-    std::optional<radius::Packet>& response = results_[key];
-    try {
-      response = codec.decode_response(sign_radius_packet(input_, authenticator, secret_), request);
-    } catch (const std::invalid_argument& error) {
-      STACKBOND_CHECK(*error.what() != '\0');
-    }
-  }
-
-  Results collect_results(Duration /*timeout*/) override { return std::exchange(results_, {}); }
-
-  [[nodiscard]] size_t get_free_capacity() const override { return radius::max_batch_size; }
-
- private:
-  ByteView input_;
-  std::string secret_;
-  Results results_;
-};
-
 void run_radius_input(ByteView input) {
   radius::RadiusGroup group;
   group.set_session(7);
@@ -68,10 +40,17 @@ void run_radius_input(ByteView input) {
   const std::string& secret = group.options.secret;
   server.handle_datagram({group.coa_client, sign_radius_packet(input, Bytes(radius_digest_size), secret)}, {});
 
-  FuzzedExchange exchange(input, secret);
-  radius::Authorizer authorizer(group.options, group.ledger, exchange, group.limits, group.status);
-  // The second batch parses what the first has stored.
-  for (int index = 0; index < 2; ++index) group.run_batch(authorizer, group.options.authorization_interval);
+  const std::string request =
+      group.codec.encode_request(radius::make_access_request(group.options, BundleId{1}, "farm"), 0, group.random);
+  const std::string datagram = sign_radius_packet(input, view_bytes(radius::peek_authenticator(request)), secret);
+  std::optional<radius::Packet> response;
+  try {
+    response = group.codec.decode_response(datagram, request);
+  } catch (const std::invalid_argument& error) {
+    STACKBOND_CHECK(*error.what() != '\0');
+  }
+  // The second call parses what the first has stored.
+  for (int index = 0; index < 2 && response; ++index) group.apply_answer(*response);
 }
 
 std::vector<Bytes> make_radius_seeds() {
@@ -84,10 +63,12 @@ std::vector<Bytes> make_radius_seeds() {
                                             {"Mikrotik-Rate-Limit", "512k/1.5M"},
                                             {"WISPr-Bandwidth-Max-Up", "2000000"}};
   std::vector<Bytes> seeds;
+  SeededRandom random(1);
   for (const radius::Packet& packet :
        {radius::Packet{Code::coa_request, attributes}, radius::Packet{Code::disconnect_request, {attributes.front()}},
+        radius::Packet{Code::coa_request, {attributes.front(), {"Mikrotik-Address-List", "Reject_1"}}},
         radius::Packet{Code::disconnect_request, {{"Acct-Session-Id", "1-abc"}}}}) {
-    const std::string datagram = radius::Codec("other").encode_request(packet, 0);
+    const std::string datagram = radius::Codec("other").encode_request(packet, 0, random);
     seeds.emplace_back(datagram.begin(), datagram.end());
     // Otherwise no mutation would get past the verification.
     STACKBOND_CHECK(sign_radius_packet(seeds.back(), Bytes(radius_digest_size), "other") == datagram);

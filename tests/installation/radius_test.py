@@ -6,7 +6,6 @@ from deployment_fixture import DeploymentTest, read_guide_blocks, run_tests
 from radius_detail import Record, index_usage, parse_records, sum_accounted_bytes
 from virtual_network import wait_until
 
-SITE_PATH = "/etc/freeradius/3.0/sites-available/default"
 USERS_PATH = "/etc/freeradius/3.0/mods-config/files/authorize"
 AUTHENTICATOR = "Message-Authenticator = 0x00"
 
@@ -72,7 +71,7 @@ class RadiusAuthorizationTest(RadiusTest):
     def check_refusals(self) -> None:
         changes = self.run_ctl("history list")
         request = 'User-Name = farm, Mikrotik-Rate-Limit = "2M"'
-        self.assertIn("No reply", self.send_coa(request))
+        self.assertIn("No reply", self.send_coa(request, "wrong"))
         self.assertIn("No reply", self.send_coa(f"{request}, {AUTHENTICATOR}", "wrong"))
         self.billing.run_script("echo 'not a RADIUS packet at all' > /dev/udp/10.0.0.3/3799")
         for attributes, cause in ((request.replace("farm", "barn"), "Session-Context-Not-Found"),
@@ -80,7 +79,7 @@ class RadiusAuthorizationTest(RadiusTest):
                                   (f'{request}, Framed-Route = "100.64.7.0/24"', "Invalid-Attribute-Value"),
                                   (f"{request}, Filter-Id = a", "Unsupported-Attribute")):
             self.assertIn(f"Error-Cause = {cause}", self.send_coa(f"{attributes}, {AUTHENTICATOR}"))
-        for cause in ("no Message-Authenticator", "does not match the shared secret", "malformed"):
+        for cause in ("does not match the shared secret", "malformed"):
             self.assertIn(cause, self.hosts["core-3"].read_log("stackbond-radius"))
         self.assertEqual(self.run_ctl("history list"), changes)
 
@@ -102,18 +101,20 @@ class RadiusAuthorizationTest(RadiusTest):
         self.edit_users("s/100.64.0.50/192.0.2.50/; s/100M/50M/")
         self.wait_for_problem("cannot be applied")
         self.assertIn("192.0.2.50", self.run_ctl("radius errors")["errors"][0]["error"])
-        self.billing.run_script(f"sed -i 's/Message-Authenticator := 0x00$/Class := 0x00/' {SITE_PATH}")
-        self.edit_users("s/192.0.2.50/100.64.0.50/; s/^farm/closed/; s/Message-Authenticator/Class/")
+        self.assertEqual((self.read_farm()["address"], self.read_farm()["down_mbps"]), ("100.64.0.50", 50))
+        self.edit_users(f"s/192.0.2.50/100.64.0.50, {AUTHENTICATOR}/")
+        wait_until("the answer is applied in full", lambda: not self.run_ctl("radius errors")["errors"])
+        self.edit_users("s/Message-Authenticator/Class/; s/50M/70M/")
         self.wait_for_problem("no Message-Authenticator")
-        self.assertEqual((self.read_farm()["state"], self.read_farm()["down_mbps"]), ("active", 100))
+        self.assertEqual((self.read_farm()["state"], self.read_farm()["down_mbps"]), ("active", 50))
 
-        self.billing.run_script(f"sed -i 's/Class := 0x00$/Message-Authenticator := 0x00/' {SITE_PATH}")
-        self.edit_users("s/Class/Message-Authenticator/")
-        self.wait_for_records("Stop", 2)
-        self.assertEqual(self.read_farm()["state"], "suspended")
+        self.edit_users("s/Class/Message-Authenticator/; s/70M/50M/; s/^farm/closed/")
+        wait_until("farm is suspended", lambda: self.read_farm()["state"] == "suspended")
+        wait_until("no session is open", lambda: not self.run_ctl("radius show farm")["sessions"])
         self.assertEqual(self.list_records("Stop")[-1]["Acct-Terminate-Cause"], "Admin-Reset")
+        start_count = len(self.list_records("Start"))
         self.edit_users("s/^closed/farm/")
-        self.wait_for_records("Start", 3)
+        self.wait_for_records("Start", start_count + 1)
         self.assertEqual((self.read_farm()["down_mbps"], self.run_ctl("radius errors")["errors"]), (50, []))
         self.check_accounted_bytes()
 

@@ -1,1 +1,1 @@
-stackbond_add_tests(radius stackbond_radius)
+stackbond_add_tests(radius stackbond_radius stackbond_ctl_cli)

@@ -3,8 +3,9 @@
 #include "ledger/keys.h"
 #include "provisioning/provisioning.h"
 #include "provisioning/radius_config.h"
-#include "radius/session_limits.h"
-#include "radius/status.h"
+#include "radius/answer_writer.h"
+#include "radius/coa_server.h"
+#include "radius/stored_state.h"
 #include "tests/support/memory_store.h"
 
 namespace stackbond::radius {
@@ -30,16 +31,30 @@ struct RadiusGroup {
     store.write_key(make_bundle_key(find_subscriber(ledger, name)->id), record.SerializeAsString());
   }
 
-  // Removes "farm", and adds it with a new identifier.
-  void recreate_subscriber() {
-    remove_subscriber(ledger, "farm");
-    apply_changes(ledger, {{.name = "farm", .public_key = Key{3}}});
+  // Removes the subscriber, and adds it with a new identifier.
+  void recreate_subscriber(const std::string& name = "farm") {
+    remove_subscriber(ledger, name);
+    apply_changes(ledger, {{.name = name, .public_key = Key{3}}});
   }
 
-  // Lets an Authorizer or an Accountant process what is due after `delay`.
-  void run_batch(auto& processor, Duration delay) {
-    now += delay;
-    processor.process_subscribers(processor.get_schedule().take_due_subscribers(ledger.list_bundles(), now), now);
+  // Applies an answer about "farm" as a new leader.
+  AnswerResult apply_answer(Packet response) {
+    const BundleId id = find_subscriber(ledger, "farm")->id;
+    const int64_t coa_time = read_record().radius_state().latest_request().arrival_time();
+    return apply_answers(ledger, options, take_over_state(ledger, options).fence, {{id, std::move(response), coa_time}})
+        .at(id);
+  }
+
+  // Returns "ack", the Error-Cause, or "none" if there is no response.
+  std::string send_datagram(const std::string& bytes, Duration queue_delay = {}) {
+    const std::optional<std::string> response =
+        CoaServer(options, ledger, status)
+            .handle_datagram({coa_client, bytes, ledger.create_stamp().time - queue_delay}, now);
+    return response ? codec.decode_response(*response, bytes).find_value("Error-Cause").value_or("ack") : "none";
+  }
+
+  std::string send_request(Code code, std::vector<Attribute> attributes, Duration queue_delay = {}) {
+    return send_datagram(codec.encode_request({code, std::move(attributes)}, ++coa_identifier, random), queue_delay);
   }
 
   MemoryStore store;
@@ -52,7 +67,9 @@ struct RadiusGroup {
                        .coa_clients = {coa_client.address},
                        .secret = "secret",
                        .nas_address = IpAddress::from_ipv4(0xc000'0202)};
-  SessionLimits limits;
+  Codec codec{options.secret};
+  SeededRandom random{1};
+  uint8_t coa_identifier = 0;
   Status status;
 };
 

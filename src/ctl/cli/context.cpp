@@ -34,6 +34,7 @@ Config read_config(const std::filesystem::path& path) {
   }
   config.group_prefixes = read_optional_prefixes(root, "group_prefixes");
   config.subscriber_prefixes = read_optional_prefixes(root, "subscriber_prefixes");
+  config.default_rates = read_default_rates(root);
   if (const auto agent = root.find("agent")) {
     config.agent_server = agent->get("server").to_host_and_port();
     const ConfigValue public_key = agent->get("group_public_key");
@@ -60,6 +61,7 @@ Context::Context(const Config& config, Duration ledger_timeout, Duration process
       ledger_options(config.ledger),
       store(config.ledger),
       ledger(store, ledger_timeout) {
+  ledger.default_rates = config.default_rates;
   ledger.subscriber_prefixes = config.subscriber_prefixes;
   ledger.group_prefixes = config.group_prefixes;
   for (const std::string& endpoint : config.ledger.endpoints) add_endpoint_prefix(endpoint, ledger.group_prefixes);

@@ -26,6 +26,7 @@ struct Config {
   // No subscriber may get these, nor the addresses above.
   std::vector<IpPrefix> group_prefixes;
   std::vector<IpPrefix> subscriber_prefixes;
+  DefaultRates default_rates;
   // Has the history of the channels.
   PrometheusClient prometheus{"http://127.0.0.1:9090"};
 };

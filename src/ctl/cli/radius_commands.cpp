@@ -44,28 +44,35 @@ Report run_radius_show(LedgerClient& client, const std::string& name) {
   const auto account = parse_ledger_record<radius::Account>(entries[1]);
   Report report{{{"answer", nullptr}, {"settings", Json::array()}, {"sessions", Json::array()}}, "answer: none\n"};
   if (state.has_answer()) {
-    const char* answer = state.answer().is_suspended() ? "reject" : "accept";
+    const std::string& block_cause = authorization.block_cause();
+    const char* answer = !state.answer().is_suspended() ? "accept" : block_cause.empty() ? "reject" : "block";
     const std::string time = format_wall_time(to_wall_time(state.answer_time()));
     report.json.update({{"answer", answer}, {"answer_time", time}});
     report.json["settings"].push_back(describe_radius_settings("answer", state.answer()));
     report.text = fmt::format("answer: {} since {}\n", answer, time);
+    if (state.answer().is_suspended() && !block_cause.empty()) {
+      report.json["block_cause"] = block_cause;
+      report.text += fmt::format("blocked by: {}\n", block_cause);
+    }
   }
   if (state.has_coa()) report.json["settings"].push_back(describe_radius_settings("coa", state.coa().settings()));
   if (!authorization.error().empty()) {
     report.json["error"] = authorization.error();
-    report.warnings.push_back("the latest answer cannot be applied: " + authorization.error());
+    report.warnings.push_back("the latest answer cannot be applied in full: " + authorization.error());
   }
   for (const radius::AccountingSession& session : account.sessions()) {
     report.json["sessions"].push_back(
         {{"session_id", radius::format_session_id(subscriber->id, session)},
          {"start", format_wall_time(to_wall_time(session.start_time() + session.clock_offset()))},
          {"ended", session.terminate_cause() != 0},
+         {"awaits_answer", session.awaits_answer()},
          {"down_bytes", session.usage().down_bytes()},
          {"up_bytes", session.usage().up_bytes()}});
   }
   report.text +=
       format_table(report.json["settings"], {"source", "address", "routed_prefixes", "down_mbps", "up_mbps"});
-  report.text += format_table(report.json["sessions"], {"session_id", "start", "ended", "down_bytes", "up_bytes"});
+  report.text += format_table(report.json["sessions"],
+                              {"session_id", "start", "ended", "awaits_answer", "down_bytes", "up_bytes"});
   return report;
 }
 
@@ -124,7 +131,7 @@ void add_radius_commands(CLI::App& group, const CommandHost& host) {
                    [=] { return run_radius_show(get_ledger(), *name); })
       ->add_option("NAME", *name, "Subscriber name")
       ->required();
-  host.add_command(group, "errors", "List the subscribers whose latest answer cannot be applied",
+  host.add_command(group, "errors", "List the subscribers whose latest answer cannot be applied in full",
                    [=] { return run_radius_errors(get_ledger()); });
   host.add_command(group, "remove", "Delete the record of an instance that has stopped for good",
                    [=] { return run_radius_remove(get_ledger(), *name); })

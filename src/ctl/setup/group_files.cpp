@@ -179,20 +179,23 @@ std::string format_ctl_config(const GroupPlan& plan, const Key& identity_key) {
   return fmt::format(R"(group_key_file = "group.key"
 group_prefixes = {}
 subscriber_prefixes = {}
-
+{}
 [agent]
 server = "{}"
 group_public_key = "{}"
 )",
                      format_string_array(list_planned_prefixes(plan), &IpPrefix::to_string),
                      format_string_array(plan.subscriber_prefixes, &IpPrefix::to_string),
+                     format_default_rates(plan.radius ? plan.radius->default_rates : DefaultRates()),
                      plan.published_address.to_string(),
                      encode_key(KeyPair::from_private_key(identity_key).public_key));
 }
 
-std::string format_radius_config(const radius::GroupOptions& options, const HostPlan& host) {
-  return fmt::format("name = \"{}\"\ngroup_key_file = \"group.key\"\ncoa_address = \"{}\"\n{}", host.name,
-                     format_address(host, coa_port), radius::format_group_options(options, "radius.secret"));
+std::string format_radius_config(const GroupPlan& plan, const HostPlan& host) {
+  return fmt::format(
+      "name = \"{}\"\ngroup_key_file = \"group.key\"\ncoa_address = \"{}\"\nsubscriber_prefixes = {}\n{}", host.name,
+      format_address(host, coa_port), format_string_array(plan.subscriber_prefixes, &IpPrefix::to_string),
+      radius::format_group_options(plan.radius.value(), "radius.secret"));
 }
 
 Files make_host_files(const GroupPlan& plan, const HostPlan& host, const std::filesystem::path& secrets) {
@@ -228,7 +231,7 @@ Files make_host_files(const GroupPlan& plan, const HostPlan& host, const std::fi
     files["identity.key"] = read_whole_file(secrets / "identity.key");
   }
   if (host.is_radius_client) {
-    add_config("radius.toml", format_radius_config(plan.radius.value(), host));
+    add_config("radius.toml", format_radius_config(plan, host));
     files["radius.secret"] = plan.radius.value().secret + '\n';
   }
   return files;
