@@ -65,5 +65,5 @@ on a channel slowed to 12%, now pauses for 3.2 s.
 
 After a 2 s stall, 20 to 40 of the 5,000 sites still pause for over 200 ms at a time, for 5 s or longer. A trace showed channel capacities of
 0.06 Mbit/s. A receipt states when the worker read a datagram, so the site takes the server's queue for its channel's. Ignoring the queue that a
-light load finds changed nothing, and would keep a thin line from ever being measured. The fix is to carry the kernel's arrival time through
-the ring and the tunnel into the receipt. It is not built.
+light load finds changed nothing, and would keep a thin line from ever being measured. The [fix](bugs/bonding/server_pause_leaves_uploads_slow.md) carries the kernel's arrival time through
+the ring and the tunnel into the receipt.

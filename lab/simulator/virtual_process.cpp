@@ -170,9 +170,11 @@ void VirtualServer::receive_datagram(const DatagramPath& path, Bytes datagram) {
   ByteReader reader(datagram);
   reader.read_bytes(worker_selector_offset);
   WorkerSlot& slot = workers_[reader.read<uint32_t>() % workers_.size()];
-  slot.thread.run_step(StepKind::datagram, [this, &slot, path, datagram = std::move(datagram)](TimePoint now) {
-    if (path.local == options_.tunnel_address) return slot.worker->handle_tunnel_datagram(datagram, now);
-    slot.worker->handle_site_datagram(path, datagram, now);
+  slot.thread.run_step(StepKind::datagram, [this, &slot, path, arrival_time = slot.thread.get_local_time(),
+                                            datagram = std::move(datagram)](TimePoint now) {
+    const Duration queue_delay = now - arrival_time;
+    if (path.local == options_.tunnel_address) return slot.worker->handle_tunnel_datagram(datagram, now, queue_delay);
+    slot.worker->handle_site_datagram(path, datagram, now, queue_delay);
   });
 }
 

@@ -24,14 +24,14 @@ ArrivalLog::RecentLoss ArrivalLog::count_recent_losses() const {
   return loss;
 }
 
-bool ArrivalLog::add_datagram(uint64_t number, bool is_stored, bool has_data, TimePoint now) {
+bool ArrivalLog::add_datagram(uint64_t number, bool is_stored, bool has_data, TimePoint arrival_time, TimePoint now) {
   const uint64_t expected = replay_window_.get_end();
   replay_window_.insert(number);
   remaining_receipt_count_ = std::max<uint8_t>(remaining_receipt_count_, has_data ? receipt_repeat_count : 1);
   if (has_data) last_data_time_ = now;
 
   const uint64_t missing_end = is_stored ? number : number + 1;
-  if (number >= expected) newest_arrival_time_ = now;
+  if (number >= expected) newest_arrival_time_ = arrival_time;
   if (number < expected && is_stored) fill_gap(number, now);
   if (missing_end > expected) {
     if (!gaps_.empty() && gaps_.back().end == expected) {

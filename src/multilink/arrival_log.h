@@ -25,8 +25,8 @@ class ArrivalLog {
   [[nodiscard]] RecentLoss count_recent_losses() const;
 
   // Records an authentic datagram. One that is not `is_stored` is reported as missing, so that the peer repairs it.
-  // Returns whether a new range of datagrams is missing.
-  bool add_datagram(uint64_t number, bool is_stored, bool has_data, TimePoint now);
+  // Receipts state `arrival_time`, at which it reached the group. Returns whether a new range of datagrams is missing.
+  bool add_datagram(uint64_t number, bool is_stored, bool has_data, TimePoint arrival_time, TimePoint now);
   // An answer to a probe repeats more, because the peer may have lost every recent receipt.
   [[nodiscard]] bool needs_receipt(bool is_answer, TimePoint now) const;
   // Describes the latest arrivals in one more receipt.

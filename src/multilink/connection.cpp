@@ -122,7 +122,7 @@ void Connection::handle_packet_dropped(ByteView packet) {
 }
 
 ReceiveResult Connection::handle_datagram(const ChannelHeader& header, ByteView datagram, TimePoint now,
-                                          bool is_oversized) {
+                                          bool is_oversized, Duration queue_delay) {
   PlaintextBuffer plaintext;
   Frames frames;
   const auto opened = open_datagram(header, datagram, plaintext, frames);
@@ -140,7 +140,7 @@ ReceiveResult Connection::handle_datagram(const ChannelHeader& header, ByteView 
   if (frames.attachment) attachments_.apply_frame(*frames.attachment);
   apply_role_frames(frames, now);
   if (frames.receipt && apply_receipt(channel, *frames.receipt, frames.flags, now)) paths_.handle_progress(header, now);
-  receiver_.apply_frames(channel, number, frames, is_oversized, now);
+  receiver_.apply_frames(channel, number, frames, is_oversized, now - queue_delay, now);
   return {.is_newest = is_newest, .is_answer = frames.flags.is_answer};
 }
 

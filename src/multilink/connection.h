@@ -32,8 +32,9 @@ class Connection : protected ReassemblerListener,
 
   // `datagram` is a whole data datagram, and `header` is its parsed header, which matches the current term.
   // No receipt confirms one that `is_oversized`, so the peer lowers its size. Its packets are delivered nonetheless.
+  // `queue_delay` is the time for which it has waited since it left its channel.
   ReceiveResult handle_datagram(const ChannelHeader& header, ByteView datagram, TimePoint now,
-                                bool is_oversized = false);
+                                bool is_oversized = false, Duration queue_delay = {});
   // Returns why handle_datagram() would reject the datagram as forged or replayed. Changes nothing.
   [[nodiscard]] std::optional<DropReason> verify_datagram(const ChannelHeader& header, ByteView datagram) const;
 

@@ -33,7 +33,7 @@ void DataReceiver::record_arrival(Channel& channel, size_t size, TimePoint now) 
 }
 
 void DataReceiver::apply_frames(Channel& channel, uint64_t number, const Frames& frames, bool is_oversized,
-                                TimePoint now) {
+                                TimePoint arrival_time, TimePoint now) {
   const bool has_data = !frames.fragments.empty() || !frames.bindings.empty();
   const bool ends_interruption = has_data && now - last_data_time_ > min_interruption;
   const SequenceNumber previous_sequence = reassembler_.get_next_sequence();
@@ -44,7 +44,7 @@ void DataReceiver::apply_frames(Channel& channel, uint64_t number, const Frames&
   for (const FragmentFrame& fragment : frames.fragments)
     is_stored = reassembler_.add_fragment(fragment, now) && is_stored;
   if (ends_interruption || reassembler_.get_next_sequence() > previous_sequence) gap_restart_time_ = now;
-  const bool has_new_gap = channel.arrivals.add_datagram(number, is_stored, has_data, now);
+  const bool has_new_gap = channel.arrivals.add_datagram(number, is_stored, has_data, arrival_time, now);
   if (frames.payload_floor) reassembler_.discard_payloads_below(*frames.payload_floor);
   if (frames.floor) {
     const SequenceNumber floor = expand_number(*frames.floor, reassembler_.get_next_sequence());

@@ -18,7 +18,8 @@ class DataReceiver {
   // Records the arrival of an authentic datagram, before its frames are applied.
   void record_arrival(Channel& channel, size_t size, TimePoint now);
   // Applies the data frames and the floors of the datagram `number`, and schedules its receipt.
-  void apply_frames(Channel& channel, uint64_t number, const Frames& frames, bool is_oversized, TimePoint now);
+  void apply_frames(Channel& channel, uint64_t number, const Frames& frames, bool is_oversized, TimePoint arrival_time,
+                    TimePoint now);
   // Returns the next time at which a gap may be skipped.
   TimePoint skip_gaps(TimePoint now);
 

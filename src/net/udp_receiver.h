@@ -4,6 +4,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -18,6 +19,9 @@ namespace stackbond {
 struct ReceivedDatagram {
   DatagramPath path;
   ByteView payload;
+  // When the kernel received it, from a DatagramRing or with UdpOptions::has_arrival_times. A step of the wall clock or
+  // a time namespace can falsify it.
+  TimePoint arrival_time = no_deadline;
 };
 
 // Appends the datagrams of a GRO batch to `datagrams`. A `segment_size` of 0 means a single datagram.
@@ -51,16 +55,20 @@ class UdpReceiver {
   struct Slot {
     NativeAddress source;
     iovec buffer;
-    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(int))> control;
+    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(int)) +
+                                             CMSG_SPACE(sizeof(timespec))> control;
   };
 
   void reset_message(size_t index);
+  TimePoint convert_timestamp(const timespec& timestamp);
   void split_message(size_t index, const SocketAddress& local_address);
 
   std::unique_ptr<uint8_t[]> buffers_;  // NOLINT(modernize-avoid-c-arrays): uninitialized, so that pages stay untouched
   std::vector<Slot> slots_;
   std::vector<mmsghdr> messages_;
   size_t message_count_ = 0;
+  // The monotonic clock minus the wall clock, once a message of the batch has needed it.
+  std::optional<Duration> clock_offset_;
   std::vector<ReceivedDatagram> datagrams_;
 };
 

@@ -24,6 +24,8 @@ struct UdpOptions {
   bool is_fragmentation_allowed = false;
   bool is_gro_enabled = true;
   bool is_port_shared = false;
+  // Sets ReceivedDatagram::arrival_time.
+  bool has_arrival_times = false;
   // For each direction. Without CAP_NET_ADMIN, net.core.rmem_max and net.core.wmem_max limit it.
   int buffer_size = 8 << 20;
 };

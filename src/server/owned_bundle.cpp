@@ -204,12 +204,13 @@ void OwnedBundle::acknowledge_packets(TimePoint now) {
   }
 }
 
-std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, const DatagramPath& path,
-                                                       const ChannelHeader& header, ByteView datagram, TimePoint now) {
+std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, const ChannelHeader& header,
+                                                       const TunnelRecord& record, TimePoint now) {
+  const auto& [kind, path, datagram, queue_delay_ms] = record;
   // The agent's MTU probes then find a size that fits a tunnel, which the channel can need at any time.
   const bool is_oversized = datagram.size() > environment_.transport.get_max_tunneled_size(path);
   link_time_ = now;
-  const ReceiveResult result = link_->handle_datagram(header, datagram, now, is_oversized);
+  const ReceiveResult result = link_->handle_datagram(header, datagram, now, is_oversized, queue_delay_ms * 1ms);
   std::optional<ChannelPath>& channel = channels_[header.channel];
   if (!result.drop_reason) ++datagram_count_;
   if (result.drop_reason || (channel && !result.is_newest)) return result.drop_reason;

@@ -77,8 +77,8 @@ class OwnedBundle final : private LinkListener {
   void handle_command(const MoveBundle& command, TimePoint now);
 
   // These two require has_term(header).
-  std::optional<DropReason> handle_datagram(ServerId ingress_id, const DatagramPath& path, const ChannelHeader& header,
-                                            ByteView datagram, TimePoint now);
+  std::optional<DropReason> handle_datagram(ServerId ingress_id, const ChannelHeader& header,
+                                            const TunnelRecord& record, TimePoint now);
   [[nodiscard]] std::optional<DropReason> verify_datagram(const ChannelHeader& header, ByteView datagram) const {
     return link_->verify_datagram(header, datagram);
   }

@@ -61,7 +61,7 @@ size_t SiteTransport::get_max_tunneled_size(const DatagramPath& path) const {
 
 MutableByteView SiteTransport::append_site_datagram(BundleId bundle_id, const ChannelPath& channel, size_t size) {
   if (channel.is_relayed)
-    return append_record(channel.ingress_id, bundle_id, TunnelRecordKind::relay, channel.path, size);
+    return append_record(channel.ingress_id, bundle_id, {TunnelRecordKind::relay, channel.path}, size);
   ++counters_[WorkerCounter::datagrams_sent_direct];
   return site_sender_.append_datagram(channel.path, size);
 }
@@ -73,19 +73,18 @@ void SiteTransport::send_from_ingress(const DatagramPath& path, ByteView datagra
 }
 
 void SiteTransport::send_record(ServerId destination, BundleId bundle_id, const TunnelRecord& record) {
-  const MutableByteView output =
-      append_record(destination, bundle_id, record.kind, record.path, record.datagram.size());
+  const MutableByteView output = append_record(destination, bundle_id, record, record.datagram.size());
   copy_bytes(record.datagram, output);
 }
 
-MutableByteView SiteTransport::append_record(ServerId destination, BundleId bundle_id, TunnelRecordKind kind,
-                                             const DatagramPath& path, size_t datagram_size) {
+MutableByteView SiteTransport::append_record(ServerId destination, BundleId bundle_id, const TunnelRecord& record,
+                                             size_t datagram_size) {
   const auto entry = peers_.find(destination);
   if (entry == peers_.end()) return MutableByteView(discard_buffer_).first(datagram_size);
   std::vector<Tunnel>& tunnels = entry->second.tunnels;
   Tunnel& tunnel = tunnels[get_worker_index(bundle_id, static_cast<uint16_t>(tunnels.size()))];
 
-  const size_t record_size = get_encoded_size(TunnelRecord{kind, path}) + datagram_size;
+  const size_t record_size = get_encoded_size(TunnelRecord{record.kind, record.path}) + datagram_size;
   if (tunnel.size_monitor.is_limited() && tunnel.size + record_size > TunnelSizeMonitor::safe_size)
     flush_tunnel(tunnel);
   if (tunnel.size > 0 && tunnel.size + record_size > max_payload_size_) {
@@ -99,7 +98,7 @@ MutableByteView SiteTransport::append_record(ServerId destination, BundleId bund
   if (!std::exchange(tunnel.is_queued, true)) queued_tunnels_.add_peer(&tunnel);
   ByteWriter writer(MutableByteView(tunnel.buffer).subspan(tunnel.size));
   tunnel.size += record_size;
-  return reserve_tunnel_record(writer, kind, path, datagram_size);
+  return reserve_tunnel_record(writer, record, datagram_size);
 }
 
 template <typename Message>

@@ -68,8 +68,9 @@ class SiteTransport {
     std::vector<Tunnel> tunnels;
   };
 
-  MutableByteView append_record(ServerId destination, BundleId bundle_id, TunnelRecordKind kind,
-                                const DatagramPath& path, size_t datagram_size);
+  // Ignores record.datagram.
+  MutableByteView append_record(ServerId destination, BundleId bundle_id, const TunnelRecord& record,
+                                size_t datagram_size);
   void handle_size_report(Tunnel& tunnel, ByteView payload);
   void handle_probe(Tunnel& tunnel, ByteView payload, TimePoint now);
   void send_size_query(Tunnel& tunnel, TimePoint now);

@@ -41,15 +41,15 @@ class Worker::Impl {
         request_limiter_(options),
         stale_data_filter_(stale_data_filter_size) {}
 
-  void handle_site_datagram(const DatagramPath& path, ByteView datagram, TimePoint now) {
+  void handle_site_datagram(const DatagramPath& path, ByteView datagram, TimePoint now, Duration queue_delay) {
     ++status_.counters[WorkerCounter::site_datagrams_received];
     const auto header = parse_header(datagram);
     if (!header) return refuse_unknown_version(path, datagram, now);
     if (header->type == DatagramType::stall_report) return handle_stall_report(path, *header, datagram, now);
     if (header->type != DatagramType::data) return handle_handshake_datagram(path, *header, datagram, now);
     const bool is_admitted = ingress_.refresh_slot(*header, now);
-    const TunnelRecord record{is_admitted ? TunnelRecordKind::forward : TunnelRecordKind::forward_unadmitted, path,
-                              datagram};
+    TunnelRecord record{is_admitted ? TunnelRecordKind::forward : TunnelRecordKind::forward_unadmitted, path, datagram};
+    record.add_queue_delay(queue_delay);
     if (transport_.is_active_peer(header->owner)) {
       ++status_.counters[WorkerCounter::datagrams_forwarded];
       transport_.send_record(header->owner, header->bundle_id, record);
@@ -63,7 +63,7 @@ class Worker::Impl {
     if (const auto* header = std::get_if<ChannelHeader>(&parsed)) ingress_.prefetch_slot(*header);
   }
 
-  void handle_tunnel_datagram(ByteView datagram, TimePoint now) {
+  void handle_tunnel_datagram(ByteView datagram, TimePoint now, Duration queue_delay) {
     const auto opened = transport_.open_tunnel_datagram(datagram, now);
     const auto* message = std::get_if<PeerEnvelope::Message>(&opened);
     if (message == nullptr) return count_drop(std::get<DropReason>(opened));
@@ -72,6 +72,7 @@ class Worker::Impl {
       TunnelRecord record;
       decode_value(reader, record);
       if (!reader.is_valid()) return count_drop(DropReason::malformed);
+      record.add_queue_delay(queue_delay);
       if (const auto header = parse_header(record.datagram))
         handle_tunnel_record(message->sender, *header, record, now);
     }
@@ -196,8 +197,9 @@ class Worker::Impl {
       case TunnelRecordKind::forward_refused:
         return queue_forwarded_datagram({sender, header, record}, now);
       case TunnelRecordKind::admit:
-        return transport_.send_record(sender, header.bundle_id,
-                                      {admit_channel(header, now), record.path, record.datagram});
+        return transport_.send_record(
+            sender, header.bundle_id,
+            {admit_channel(header, now), record.path, record.datagram, record.queue_delay_ms});
       case TunnelRecordKind::relay:
         ++status_.counters[WorkerCounter::datagrams_relayed];
         return transport_.send_from_ingress(record.path, record.datagram);
@@ -238,13 +240,13 @@ class Worker::Impl {
     if (record.kind == TunnelRecordKind::forward_unadmitted) {
       if (ingress_id != options_.server_id) {
         return transport_.send_record(ingress_id, header.bundle_id,
-                                      {TunnelRecordKind::admit, record.path, record.datagram});
+                                      {TunnelRecordKind::admit, record.path, record.datagram, record.queue_delay_ms});
       }
       record.kind = admit_channel(header, now);
     }
     if (record.kind == TunnelRecordKind::forward_refused)
       return refuse_channel(*bundle, ingress_id, header, record.path);
-    if (const auto drop_reason = bundle->handle_datagram(ingress_id, record.path, header, record.datagram, now)) {
+    if (const auto drop_reason = bundle->handle_datagram(ingress_id, header, record, now)) {
       return count_drop(*drop_reason);
     }
     bundles_.request_poll(header.bundle_id);
@@ -335,13 +337,15 @@ Worker::Worker(const ServerOptions& options, uint16_t worker_index, WorkerEnviro
 
 Worker::~Worker() = default;
 
-void Worker::handle_site_datagram(const DatagramPath& path, ByteView datagram, TimePoint now) {
-  impl_->handle_site_datagram(path, datagram, now);
+void Worker::handle_site_datagram(const DatagramPath& path, ByteView datagram, TimePoint now, Duration queue_delay) {
+  impl_->handle_site_datagram(path, datagram, now, queue_delay);
 }
 
 void Worker::prefetch_ingress_state(ByteView datagram) const { impl_->prefetch_ingress_state(datagram); }
 
-void Worker::handle_tunnel_datagram(ByteView datagram, TimePoint now) { impl_->handle_tunnel_datagram(datagram, now); }
+void Worker::handle_tunnel_datagram(ByteView datagram, TimePoint now, Duration queue_delay) {
+  impl_->handle_tunnel_datagram(datagram, now, queue_delay);
+}
 
 void Worker::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
   impl_->get_bundles().handle_stream_data(stream_id, data, now);

@@ -38,10 +38,11 @@ class Worker {
   ~Worker();
 
   // The caller selects the worker of a site or tunnel datagram by the value at worker_selector_offset.
-  void handle_site_datagram(const DatagramPath& path, ByteView datagram, TimePoint now);
+  // `queue_delay` is the time for which the datagram has waited in this host.
+  void handle_site_datagram(const DatagramPath& path, ByteView datagram, TimePoint now, Duration queue_delay = {});
   // Starts to load the state that handle_site_datagram() needs first.
   void prefetch_ingress_state(ByteView datagram) const;
-  void handle_tunnel_datagram(ByteView datagram, TimePoint now);
+  void handle_tunnel_datagram(ByteView datagram, TimePoint now, Duration queue_delay = {});
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id, TimePoint now);
   void handle_command(WorkerCommand command, TimePoint now);

@@ -2,6 +2,7 @@
 
 // The records of a tunnel datagram between two workers. A PeerEnvelope protects each datagram.
 
+#include "base/time.h"
 #include "wire/codec.h"
 
 namespace stackbond {
@@ -19,11 +20,18 @@ STACKBOND_NAMED_ENUM(TunnelRecordKind, forward, forward_unadmitted, admit, forwa
 inline constexpr uint8_t tunnel_padding_byte = 0xff;
 
 struct TunnelRecord {
+  void add_queue_delay(Duration delay) {
+    queue_delay_ms = static_cast<uint16_t>(std::min<int64_t>(queue_delay_ms + delay / 1ms, UINT16_MAX));
+  }
+
   TunnelRecordKind kind{};
   // As seen by the ingress server.
   DatagramPath path;
   ByteView datagram;
-  STACKBOND_FIELDS(kind, path, datagram);
+  // How long a site's datagram has waited in the sockets of servers. The site must not take that for its channel's
+  // queue.
+  uint16_t queue_delay_ms = 0;
+  STACKBOND_FIELDS(kind, queue_delay_ms, path, datagram);
 };
 
 // Each of these two is the whole payload of a tunnel datagram. Its first byte is no TunnelRecordKind.
@@ -52,11 +60,11 @@ struct TunnelProbe {
   STACKBOND_FIELDS(type, is_answer, number, requests_measurement, has_lossless_tunnels);
 };
 
-// Encodes a TunnelRecord up to its datagram, and returns the `datagram_size` bytes that the caller must fill.
-inline MutableByteView reserve_tunnel_record(ByteWriter& writer, TunnelRecordKind kind, const DatagramPath& path,
-                                             size_t datagram_size) {
-  encode_value(writer, kind);
-  encode_value(writer, path);
+// Encodes `record` up to its datagram, and returns the `datagram_size` bytes that the caller must fill.
+inline MutableByteView reserve_tunnel_record(ByteWriter& writer, const TunnelRecord& record, size_t datagram_size) {
+  encode_value(writer, record.kind);
+  encode_value(writer, record.queue_delay_ms);
+  encode_value(writer, record.path);
   writer.write(static_cast<uint16_t>(datagram_size));
   return writer.reserve(datagram_size);
 }

@@ -10,7 +10,7 @@ import statistics
 from pathlib import Path
 
 from fixture.lab import make_lab_command
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
 from fixture.system import SetupError, try_command
 
 PAUSE_START_S, PAUSE_DURATION_S = 13, 2
@@ -57,4 +57,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.INTERMITTENT_FAILURE)
+run_test(check_promise)

@@ -38,7 +38,7 @@ inline std::vector<StoredDatagram> receive_datagrams(const UdpSocket& socket, si
   UdpReceiver receiver;
   std::vector<StoredDatagram> result;
   loop.add_descriptor(socket.get_descriptor(), [&] {
-    for (const auto& [path, payload] : receiver.receive_batch(socket)) {
+    for (const auto& [path, payload, arrival_time] : receiver.receive_batch(socket)) {
       result.push_back({path, Bytes(payload.begin(), payload.end())});
     }
   });

@@ -24,7 +24,7 @@ class DatagramRingTest : public testing::TestWithParam<const char*> {
     std::vector<Bytes> payloads;
     const TimePoint deadline = read_monotonic_clock() + 10s;
     while (payloads.size() + ring.get_drop_count() - drop_count < count && read_monotonic_clock() < deadline) {
-      for (const auto& [path, payload] : ring.read_batch()) {
+      for (const auto& [path, payload, arrival_time] : ring.read_batch()) {
         EXPECT_EQ(path, (DatagramPath{destination.get_local_address(), source.get_local_address()}));
         payloads.emplace_back(payload.begin(), payload.end());
       }
@@ -46,6 +46,19 @@ class DatagramRingTest : public testing::TestWithParam<const char*> {
   DatagramRing ring{destination, 128 << 10};
   uint32_t drop_count = 0;
 };
+
+TEST_P(DatagramRingTest, StatesWhenADatagramArrivedAndNotWhenItWasRead) {
+  constexpr Duration max_rounding_error = 1ms;
+  const TimePoint send_time = read_monotonic_clock();
+  send_payloads({{1}});
+  ASSERT_TRUE(wait_until_readable(10'000));
+  const TimePoint readable_time = read_monotonic_clock();
+  std::this_thread::sleep_for(20 * max_rounding_error);
+  const std::span<const ReceivedDatagram> datagrams = ring.read_batch();
+  ASSERT_EQ(datagrams.size(), 1);
+  EXPECT_GE(datagrams[0].arrival_time, send_time - max_rounding_error);
+  EXPECT_LE(datagrams[0].arrival_time, readable_time + max_rounding_error);
+}
 
 TEST_P(DatagramRingTest, KeepsBoundariesOrderAndAddressesWhileTheRingWraps) {
   for (size_t size = 1; size < 15'000; size += 1 + size / 8) {

@@ -6,6 +6,9 @@
 
 // NOLINTBEGIN(modernize-avoid-c-arrays, readability-identifier-naming)
 
+// A tick is 131 microseconds, and 16 bits of ticks cover 8.6 s.
+enum { arrival_tick_shift = 17 };
+
 // Precedes the payload of one UDP datagram or one GRO batch.
 struct datagram_record {
   // An IPv4 address has its IPv4-mapped form.
@@ -14,8 +17,8 @@ struct datagram_record {
   __u16 size;
   // 0 for a single datagram.
   __u16 segment_size;
-  // The verifier refuses a copy of uninitialized padding.
-  __u16 padding;
+  // The low bits of CLOCK_MONOTONIC in nanoseconds, shifted right by arrival_tick_shift.
+  __u16 arrival_tick;
 };
 
 // NOLINTEND(modernize-avoid-c-arrays, readability-identifier-naming)

@@ -29,8 +29,10 @@ int sb_receive_udp(struct __sk_buff* packet) {
     __sync_fetch_and_add(&drop_count, 1);
     return 0;
   }
-  *record = (struct datagram_record){
-      .source_address = {0, 0, bpf_htonl(0xffff)}, .size = size, .segment_size = packet->gso_size};
+  *record = (struct datagram_record){.source_address = {0, 0, bpf_htonl(0xffff)},
+                                     .size = size,
+                                     .segment_size = packet->gso_size,
+                                     .arrival_tick = bpf_ktime_get_ns() >> arrival_tick_shift};
   bpf_skb_load_bytes(packet, offsetof(struct udphdr, source), &record->source_port, sizeof record->source_port);
   if (packet->protocol == bpf_htons(ETH_P_IP)) {
     bpf_skb_load_bytes_relative(packet, offsetof(struct iphdr, saddr), &record->source_address[3], sizeof(__be32),

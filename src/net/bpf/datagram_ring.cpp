@@ -20,6 +20,13 @@ auto load_ring_program(uint32_t ring_size) {
   return object;
 }
 
+// A datagram that has arrived after `now` gets a time 8.6 s earlier, which is before the ring was last empty.
+TimePoint expand_tick(uint16_t tick, TimePoint now) {
+  const int64_t current_tick = std::chrono::nanoseconds(now.time_since_epoch()).count() >> arrival_tick_shift;
+  const int64_t elapsed_ticks = static_cast<uint16_t>(current_tick - tick);
+  return now - std::chrono::duration_cast<Duration>(std::chrono::nanoseconds(elapsed_ticks << arrival_tick_shift));
+}
+
 }  // namespace
 
 DatagramRing::DatagramRing(const UdpSocket& socket, uint32_t ring_size)
@@ -34,9 +41,11 @@ int DatagramRing::get_descriptor() const { return bpf_map__fd(object_->maps.ring
 
 std::span<const ReceivedDatagram> DatagramRing::read_batch() {
   datagrams_.clear();
+  const TimePoint now = read_monotonic_clock();
   has_more_ = reader_.read_batch<datagram_record>([&](const datagram_record& record, ByteView payload) {
     const SocketAddress source{std::bit_cast<IpAddress>(record.source_address), ntohs(record.source_port)};
-    split_segments({{local_address_, source}, payload}, record.segment_size, datagrams_);
+    split_segments({{local_address_, source}, payload, expand_tick(record.arrival_tick, now)}, record.segment_size,
+                   datagrams_);
   });
   return datagrams_;
 }

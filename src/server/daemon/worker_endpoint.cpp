@@ -30,11 +30,20 @@ void WorkerEndpoint::attach_ring() {
 }
 
 bool WorkerEndpoint::read_datagrams() {
-  if (!ring_) return receiver_.receive_batches(socket_, max_datagrams_per_read, std::ref(handle_batch_));
+  const TimePoint start_time = read_monotonic_clock();
+  const auto handle_batch = [this](std::span<const ReceivedDatagram> datagrams, TimePoint now) {
+    handle_batch_(datagrams, {empty_time_, now});
+  };
+  const bool has_more = ring_ ? read_ring() : receiver_.receive_batches(socket_, max_datagrams_per_read, handle_batch);
+  if (!has_more) empty_time_ = start_time;
+  return has_more;
+}
+
+bool WorkerEndpoint::read_ring() {
   for (size_t count = 0; count < max_datagrams_per_read;) {
     const std::span<const ReceivedDatagram> datagrams = ring_->read_batch();
     count += datagrams.size();
-    handle_batch_(datagrams, read_monotonic_clock());
+    handle_batch_(datagrams, {empty_time_, read_monotonic_clock()});
     if (!ring_->release_batch()) return false;
   }
   return true;

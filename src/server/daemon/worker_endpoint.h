@@ -7,10 +7,21 @@
 
 namespace stackbond {
 
+// The time in which the datagrams of a batch can have arrived.
+struct ArrivalWindow {
+  // Returns 0 if the arrival time is missing or impossible.
+  [[nodiscard]] Duration get_queue_delay(const ReceivedDatagram& datagram) const {
+    return datagram.arrival_time >= begin && datagram.arrival_time <= now ? now - datagram.arrival_time : Duration{};
+  }
+
+  TimePoint begin;
+  TimePoint now;
+};
+
 // A worker's site or tunnel socket.
 class WorkerEndpoint {
  public:
-  using BatchHandler = std::function<void(std::span<const ReceivedDatagram>, TimePoint now)>;
+  using BatchHandler = std::function<void(std::span<const ReceivedDatagram>, ArrivalWindow)>;
 
   // `receiver` must outlive the endpoint.
   WorkerEndpoint(UdpSocket socket, const UdpSenderOptions& options, UdpReceiver& receiver, BatchHandler handle_batch);
@@ -32,12 +43,16 @@ class WorkerEndpoint {
   void flush(TimePoint now);
 
  private:
+  bool read_ring();
+
   UdpSocket socket_;
   UdpSender sender_;
   UdpDropLog drop_log_;
   std::optional<DatagramRing> ring_;
   UdpReceiver& receiver_;
   BatchHandler handle_batch_;
+  // The start of the latest read that left nothing unread.
+  TimePoint empty_time_ = read_monotonic_clock();
 };
 
 }  // namespace stackbond

@@ -38,13 +38,15 @@ std::vector<WorkerSockets> open_worker_sockets(const ServerOptions& options) {
   // One tunnel flow carries datagrams for every worker, and GRO would merge them into one batch for one socket.
   const UdpOptions tunnel_options{.local_address = options.tunnel_address,
                                   .is_fragmentation_allowed = true,
-                                  .is_gro_enabled = options.worker_count == 1};
+                                  .is_gro_enabled = options.worker_count == 1,
+                                  .has_arrival_times = true};
   std::vector<WorkerSockets> result;
   for (UdpSocket& socket : open_steered_sockets(tunnel_options, options.worker_count, worker_selector_offset)) {
     result.push_back({.tunnel_socket = std::move(socket)});
   }
   for (const SocketAddress& address : options.published_addresses) {
-    auto sockets = open_steered_sockets({.local_address = address}, options.worker_count, worker_selector_offset);
+    auto sockets = open_steered_sockets({.local_address = address, .has_arrival_times = true}, options.worker_count,
+                                        worker_selector_offset);
     for (size_t index = 0; index < sockets.size(); ++index) {
       result[index].site_sockets.push_back(std::move(sockets[index]));
     }
@@ -100,13 +102,15 @@ MutableByteView WorkerThread::append_datagram(const DatagramPath& path, size_t s
   return endpoint.get_sender().append_datagram({endpoint.get_local_address(), path.remote}, size);
 }
 
-void WorkerThread::handle_site_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now) {
+void WorkerThread::handle_site_datagrams(std::span<const ReceivedDatagram> datagrams, ArrivalWindow window) {
   for (const ReceivedDatagram& datagram : datagrams) worker_.prefetch_ingress_state(datagram.payload);
-  for (const ReceivedDatagram& datagram : datagrams) worker_.handle_site_datagram(datagram.path, datagram.payload, now);
+  for (const ReceivedDatagram& datagram : datagrams)
+    worker_.handle_site_datagram(datagram.path, datagram.payload, window.now, window.get_queue_delay(datagram));
 }
 
-void WorkerThread::handle_tunnel_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now) {
-  for (const ReceivedDatagram& datagram : datagrams) worker_.handle_tunnel_datagram(datagram.payload, now);
+void WorkerThread::handle_tunnel_datagrams(std::span<const ReceivedDatagram> datagrams, ArrivalWindow window) {
+  for (const ReceivedDatagram& datagram : datagrams)
+    worker_.handle_tunnel_datagram(datagram.payload, window.now, window.get_queue_delay(datagram));
 }
 
 void WorkerThread::add_descriptors() {

@@ -41,8 +41,8 @@ class WorkerThread final : private DatagramSender {
   // Sends to a site from the socket of `path.local`.
   MutableByteView append_datagram(const DatagramPath& path, size_t size) override;
 
-  void handle_site_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now);
-  void handle_tunnel_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now);
+  void handle_site_datagrams(std::span<const ReceivedDatagram> datagrams, ArrivalWindow window);
+  void handle_tunnel_datagrams(std::span<const ReceivedDatagram> datagrams, ArrivalWindow window);
   void add_descriptors();
   void run(uint16_t worker_index);
   TimePoint poll_and_flush();
