@@ -45,6 +45,7 @@ class CommandLine {
         ->check(CLI::Range(0.01, 3600.0))
         ->capture_default_str();
     add_init_command();
+    add_secrets_commands(add_group("secrets", "Recover the plan and the keys of a group"));
     add_ledger_commands(add_group("ledger", "Create, inspect, back up and restore the ledger"));
     add_key_commands(add_group("key", "Create and read key files"));
     add_pool_commands(add_group("pool", "Manage address pools"));
@@ -91,9 +92,19 @@ class CommandLine {
 
   void add_init_command() {
     CLI::App* init = add_command(app_, "init", "Write the keys and the configuration of every host of a group",
-                                 [this] { return run_init(path_, output_directory_); });
+                                 [this] { return run_init(path_, output_directory_, passphrase_path_); });
     init->add_option("PLAN", path_, "TOML file that lists the hosts")->required();
     init->add_option("--output-directory", output_directory_, "Keeps the keys of an earlier run")->required();
+    init->add_option("--passphrase-file", passphrase_path_,
+                     "Encrypt the plan and the keys into secrets.backup with this file's first line");
+  }
+
+  void add_secrets_commands(CLI::App& group) {
+    CLI::App* restore = add_command(group, "restore", "Decrypt the plan and the keys that `init` has saved",
+                                    [this] { return run_secrets_restore(path_, output_directory_, passphrase_path_); });
+    restore->add_option("FILE", path_, "A copy of secrets.backup")->required();
+    restore->add_option("--output-directory", output_directory_, "For the next `init`")->required();
+    restore->add_option("--passphrase-file", passphrase_path_, "Has the passphrase in its first line")->required();
   }
 
   void add_ledger_commands(CLI::App& group) {
@@ -216,6 +227,7 @@ class CommandLine {
   double query_timeout_s_ = 1;
   std::string path_;
   std::string output_directory_;
+  std::string passphrase_path_;
   RestoreArguments restore_arguments_;
   std::string name_;
   std::string ipv4_prefix_;

@@ -1,6 +1,6 @@
 #pragma once
 
-// The command `init`.
+// The commands `init` and `secrets restore`.
 
 #include <filesystem>
 
@@ -8,6 +8,10 @@
 
 namespace stackbond::ctl {
 
-Report run_init(const std::filesystem::path& plan_path, const std::filesystem::path& output_directory);
+// Saves the plan and the secrets unless `passphrase_path` is empty.
+Report run_init(const std::filesystem::path& plan_path, const std::filesystem::path& output_directory,
+                const std::filesystem::path& passphrase_path);
+Report run_secrets_restore(const std::filesystem::path& path, const std::filesystem::path& output_directory,
+                           const std::filesystem::path& passphrase_path);
 
 }  // namespace stackbond::ctl
