@@ -174,7 +174,8 @@ class LedgerScanner::Impl {
   etcd::CallHandle start_read(const etcd::Channel& channel, etcdserverpb::RangeRequest request,
                               ResponseHandler handle_response) {
     const bool is_linearizable = consistency_ == Consistency::linearizable;
-    request.set_serializable(!is_linearizable);
+    // The selected member has answered a linearizable read, so it has every earlier revision.
+    request.set_serializable(!is_linearizable || request.revision() != 0);
     return loop_.start_call<etcdserverpb::RangeResponse>(
         channel, "/etcdserverpb.KV/Range", request, std::move(handle_response),
         is_linearizable ? etcd::Leader::required : etcd::Leader::optional);

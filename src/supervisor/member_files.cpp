@@ -70,6 +70,8 @@ std::optional<std::string> MemberFiles::read_part(const std::string& endpoint, c
   request.mutable_file()->set_max_size(max_size);
   std::optional<Status> status = client_.call_supervisor(endpoint, request, transfer_timeout);
   if (!status) throw std::runtime_error(client_.describe_failure(endpoint, Port::supervisor));
+  if (!status->has_file())
+    throw std::runtime_error(endpoint + " runs an earlier release: restart its stackbond-ledger");
   FileResponse& response = *status->mutable_file();
   if (!response.error().empty()) throw std::runtime_error(fmt::format("{}: {}", endpoint, response.error()));
   return response.has_content() ? std::optional(std::move(*response.mutable_content())) : std::nullopt;
