@@ -40,7 +40,7 @@ void stamp_claimed_address(const ParsedCopy* previous, ParsedCopy& fence) {
 std::vector<ParsedCopy> parse_copies(BundleId id, const std::vector<BundleCopy>& copies) {
   std::vector<ParsedCopy> parsed_copies;
   for (const BundleCopy& copy : copies) {
-    ParsedCopy& parsed = parsed_copies.emplace_back(&copy);
+    ParsedCopy& parsed = parsed_copies.emplace_back(ParsedCopy{&copy});
     if (!parsed.record.ParseFromString(copy.record))
       throw std::runtime_error("a copy of ledger key " + make_bundle_key(id) + " holds no valid record");
     if (!parsed.is_fence()) add_legacy_stamps(parsed.get_stamp(), parsed.record);

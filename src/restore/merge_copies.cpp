@@ -4,7 +4,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "ledger/keys.h"
 #include "ledger/shard_layout.h"
@@ -140,6 +139,12 @@ void release_bundle(ledger::BundleRecord& record, uint32_t min_epoch) {
   record.clear_owner_incarnation();
 }
 
+std::string format_shard_ids(const std::set<ShardId>& shard_ids) {
+  std::vector<uint32_t> numbers(shard_ids.size());
+  std::ranges::transform(shard_ids, numbers.begin(), to_underlying<ShardId>);
+  return fmt::format("{}", fmt::join(numbers, ", "));
+}
+
 // Returns whether every address and every shard of a subscriber has a pool. A subscriber keeps its shard when it is
 // removed, or moves to another pool.
 bool check_pools(const std::vector<MergedBundle>& bundles, std::set<ShardId> shard_ids,
@@ -157,7 +162,7 @@ bool check_pools(const std::vector<MergedBundle>& bundles, std::set<ShardId> sha
   for (const PoolBlock& block : blocks) shard_ids.erase(block.shard_id);
   if (!shard_ids.empty()) {
     warnings.push_back(fmt::format("the shards {} have subscribers and no pool: add the missing pools again",
-                                   fmt::join(shard_ids | std::views::transform(to_underlying<ShardId>), ", ")));
+                                   format_shard_ids(shard_ids)));
   }
   return unmatched_count == 0 && shard_ids.empty();
 }
@@ -165,17 +170,17 @@ bool check_pools(const std::vector<MergedBundle>& bundles, std::set<ShardId> sha
 // Returns whether a gateway has reported on each of `shard_ids`.
 bool check_counters(const std::set<ShardId>& shard_ids, const GroupState& state, AccountMerge& accounts,
                     std::vector<std::string>& warnings) {
-  std::vector<uint32_t> missing_ids;
+  std::set<ShardId> missing_ids;
   for (const ShardId shard_id : shard_ids) {
     if (state.shards.contains(shard_id)) continue;
     accounts.add_empty_chunk(shard_id);
-    if (!accounts.has_gateway_copy(shard_id)) missing_ids.push_back(to_underlying(shard_id));
+    if (!accounts.has_gateway_copy(shard_id)) missing_ids.insert(shard_id);
   }
   if (missing_ids.empty()) return true;
   warnings.push_back(fmt::format(
       "no gateway had the counters of the shards {}: their bundles without a running owner have the usage of "
       "a remaining ledger member, or else the backup's",
-      fmt::join(missing_ids, ", ")));
+      format_shard_ids(missing_ids)));
   return false;
 }
 

@@ -36,8 +36,8 @@ struct MemoryRestore {
     const EntryVisitor write_entry = [&](const KeyValue& entry) { result.values.try_emplace(entry.key, entry.value); };
     CopySet copies;
     for (LedgerCopy& source : ledgers) {
-      std::ranges::stable_partition(source.entries,
-                                    [](const KeyValue& entry) { return entry.key.starts_with(group_prefix); });
+      std::stable_partition(source.entries.begin(), source.entries.end(),
+                            [](const KeyValue& entry) { return entry.key.starts_with(group_prefix); });
       GroupCopy& group =
           copies.groups.emplace_back(GroupCopy{.revision = source.revision, .is_legacy = source.is_legacy});
       for (const KeyValue& entry : source.entries) copies.add_ledger_entry(entry, group);

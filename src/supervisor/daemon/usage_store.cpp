@@ -1,6 +1,7 @@
 #include "supervisor/daemon/usage_store.h"
 
 #include <fmt/ranges.h>
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "ledger/history_records.h"
@@ -109,6 +110,8 @@ std::string UsageStore::synchronize_files() {
     if (!names.contains(name) && last_write_time(get_file_path(name), error) < horizon)
       remove(get_file_path(name), error);
   }
+  // Each of gRPC's threads would keep the memory of the largest file that it has transferred.
+  malloc_trim(0);
   return warning;
 }
 
