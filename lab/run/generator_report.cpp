@@ -5,11 +5,12 @@
 namespace stackbond::lab {
 namespace {
 
-// A run is invalid if a thread was later than this for over 5% of the time, or ever later than max_generator_lag.
-// Lag never shortens a measured time, so a lag below these limits can turn
+// A run is invalid if a thread was later than the first limit for over 5% of the time, or ever later than the second,
+// which is half of the shortest promised time. Lag never shortens a measured time, so a lag below these limits can turn
 // a pass into a failure but not the reverse.
 constexpr Duration max_sustained_lag = 20ms;
 constexpr double sustained_lag_percentile = 95;
+constexpr Duration max_lag = 500ms;
 // Beyond this share, the generator's own losses would distort the loss rates of the channels.
 constexpr double max_lost_datagram_share = 1e-4;
 
@@ -34,11 +35,11 @@ void add_shard_figures(std::span<const ShardStatistics> shards, Report& report) 
                          {"lost_datagrams", total.lost_datagram_count}};
 
   Report& reasons = report["invalid_reasons"];
-  if (sustained_lag > max_sustained_lag || total.lag.get_max() > max_generator_lag) {
+  if (sustained_lag > max_sustained_lag || total.lag.get_max() > max_lag) {
     reasons.push_back(
         fmt::format("the generator fell behind its schedule: p{} {:.0f} ms (limit {}), max {:.0f} ms (limit {})",
                     sustained_lag_percentile, to_milliseconds(sustained_lag), to_milliseconds(max_sustained_lag),
-                    to_milliseconds(total.lag.get_max()), to_milliseconds(max_generator_lag)));
+                    to_milliseconds(total.lag.get_max()), to_milliseconds(max_lag)));
   }
   const uint64_t datagram_count = total.sent_datagram_count + total.received_datagram_count;
   if (static_cast<double>(total.lost_datagram_count) > max_lost_datagram_share * static_cast<double>(datagram_count)) {

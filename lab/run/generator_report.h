@@ -9,9 +9,6 @@
 
 namespace stackbond::lab {
 
-// Half of the shortest promised time.
-inline constexpr Duration max_generator_lag = 500ms;
-
 struct ShardStatistics {
   // How far the thread was behind its schedule, weighted by microseconds.
   Histogram lag;

@@ -8,7 +8,6 @@
 #include "lab/checker/history_file.h"
 #include "lab/run/datagram_flood.h"
 #include "lab/run/generator.h"
-#include "lab/run/generator_report.h"
 #include "lab/run/observer.h"
 #include "lab/timeline/timeline.h"
 
@@ -18,7 +17,9 @@ namespace {
 constexpr Duration progress_interval = 5s;
 // Lets the generator read the packets that a gateway had counted when it answered.
 constexpr Duration stop_delay = 100ms;
-// After a late generator's drain, the counters must stay unchanged for the first time, within the second.
+// A generator that is this late after the end of the traffic is still working off a backlog. The counters are then read
+// until they have not changed for settling_interval.
+constexpr Duration max_drain_lag = 100ms;
 constexpr Duration settling_interval = 2s;
 constexpr Duration settling_timeout = 60s;
 
@@ -36,7 +37,8 @@ class ProgressLog {
     for (; next_log_time_ < time; next_log_time_ += progress_interval) {
       std::this_thread::sleep_until(start_time_ + next_log_time_);
       const double cpu_seconds = deployment_.get_cpu_seconds().get_total();
-      const Duration lag = take_lag();
+      const Duration lag = generator_.take_recent_lag();
+      if (next_log_time_ > plan_.scenario.duration) drain_lag_ = std::max(drain_lag_, lag);
       spdlog::info(
           "{:>4.0f} of {:.0f} s: {} of {} sites connected, {:.1f} CPUs in the deployment, generator lag {:.1f} ms{}",
           to_seconds(next_log_time_), to_seconds(plan_.scenario.duration + drain_duration),
@@ -48,22 +50,17 @@ class ProgressLog {
     std::this_thread::sleep_until(start_time_ + time);
   }
 
-  // Returns the generator's longest lag since the previous call.
-  Duration take_lag() {
-    const Duration lag = generator_.take_recent_lag();
-    max_lag_ = std::max(max_lag_, lag);
-    return lag;
-  }
-  [[nodiscard]] bool was_generator_late() const { return max_lag_ > max_generator_lag; }
+  // Returns whether the generator has exceeded max_drain_lag in the drain, or since the previous call.
+  bool take_lateness() { return std::max(std::exchange(drain_lag_, {}), generator_.take_recent_lag()) > max_drain_lag; }
 
  private:
-  Duration max_lag_{};
   const RunPlan& plan_;
   const Deployment& deployment_;
   Generator& generator_;
   TimePoint start_time_;
   double previous_cpu_seconds_;
   Duration next_log_time_ = progress_interval;
+  Duration drain_lag_{};
 };
 
 struct CpuUse {
@@ -99,12 +96,11 @@ CpuUse wait_for_drain(const RunPlan& plan, const Deployment& deployment, const C
 // A late generator still has packets in flight at the end of the drain, which the counters would seem to omit.
 void read_final_counters(ProgressLog& progress, Observer& observer) {
   observer.read_gateways();
-  progress.take_lag();
-  if (!progress.was_generator_late()) return;
+  if (!progress.take_lateness()) return;
   for (const TimePoint deadline = read_monotonic_clock() + settling_timeout; read_monotonic_clock() < deadline;) {
     std::this_thread::sleep_for(settling_interval);
     const bool has_changed = observer.reread_gateways();
-    if (progress.take_lag() <= max_generator_lag && !has_changed) return;
+    if (!progress.take_lateness() && !has_changed) return;
   }
 }
 
