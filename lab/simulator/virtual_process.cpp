@@ -14,6 +14,9 @@ constexpr Duration thread_message_delay = 10us;
 // Far below the daemon's, so that the light traffic of random plans overflows it.
 constexpr size_t core_queue_length = 64;
 
+// The deadline passes during half of the writes that start less than this before it.
+constexpr Duration max_write_stall = 40ms;
+
 // Half of the hosts have just booted.
 HostClock draw_clock(RandomStream& random, double max_drift) {
   return {random.draw_index(2) == 0 ? Duration{} : random.draw_duration(std::chrono::days(100)),
@@ -213,9 +216,11 @@ void VirtualGateway::send_core_packet(ByteView packet) {
 }
 
 void VirtualGateway::write_packets(std::span<CorePacket> packets, const WriteOptions& options) {
+  TimePoint time = thread_.get_local_time();
   for (CorePacket& packet : packets) {
-    if (thread_.get_local_time() >= options.deadline) {
-      packet.result = WriteResult::unconfirmed;
+    if (options.deadline - max_write_stall < time && get_random().generate_uint64() % 2 == 0) time += max_write_stall;
+    if (time >= options.deadline) {
+      packet.result = WriteResult::expired;
     } else {
       packet.result = WriteResult::written;
       uplink_.send_packet(get_host().index, options.path_index % get_router_count(), packet);

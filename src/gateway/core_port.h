@@ -16,8 +16,8 @@ enum class WriteResult : uint8_t {
   // The kernel has refused the packet, or no router is reachable.
   failed,
   written,
-  // The deadline passed during the write, so the kernel may have dropped the packet.
-  unconfirmed,
+  // The deadline has passed. Neither this packet nor a later one of the call was written.
+  expired,
   // Dropped, because its destination is one of the group's private addresses.
   private_destination,
 };
@@ -78,6 +78,8 @@ class CorePort {
   }
   // The kernel drops the earlier writes with a deadline that still wait in front of the deadline filter.
   virtual void cancel_waiting_writes() {}
+  // Rises whenever the deadline filter drops a packet whose result was `written`.
+  [[nodiscard]] virtual uint64_t get_silent_drop_count() const { return 0; }
   // A secret that identifies the probes of this port. Without one, the port passes every probe.
   [[nodiscard]] virtual std::optional<uint64_t> find_probe_token() const { return std::nullopt; }
   [[nodiscard]] virtual uint32_t get_router_count() const { return 1; }

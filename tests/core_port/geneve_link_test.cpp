@@ -125,7 +125,7 @@ TEST_P(GeneveLinkTest, DropsOnlyTheThreadsDatagramsAfterTheDeadline) {
     for (size_t index = 0; index < deadlines.size(); ++index) {
       CorePacket packet{BundleId{1}, Epoch{1}, index, payload};
       ports_->get_port(index == 2 ? 1 : 0).write_packets({&packet, 1}, {deadlines[index]});
-      EXPECT_EQ(packet.result, index == 1 ? WriteResult::unconfirmed : WriteResult::written);
+      EXPECT_EQ(packet.result, index == 1 ? WriteResult::expired : WriteResult::written);
     }
     std::vector<SequenceNumber> sequences;
     for (const GenevePosition& position : receive_positions(3)) sequences.push_back(position.sequence);
@@ -157,6 +157,7 @@ TEST_P(GeneveLinkTest, DropsADatagramThatWaitsForTheNeighbourAndExpiresOrIsCance
   std::vector<SequenceNumber> sequences;
   for (const GenevePosition& position : receive_positions(4)) sequences.push_back(position.sequence);
   EXPECT_THAT(sequences, testing::ElementsAre(2, 3, 4, 5));
+  EXPECT_GE(ports_->get_port(0).get_silent_drop_count(), 3);
 }
 
 TEST_P(GeneveLinkTest, DropsTheDatagramsThatWaitForTheNeighbourAtAStopAndAtAStart) {

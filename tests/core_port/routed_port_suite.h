@@ -175,7 +175,7 @@ TEST_P(RoutedPortTest, DropsWhatIsWrittenAfterTheDeadline) {
     const std::array deadlines{read_monotonic_clock() + 60s, read_monotonic_clock(), no_deadline};
     for (uint8_t index = 0; index < deadlines.size(); ++index) {
       EXPECT_EQ(write_packet(make_udp_packet("100.64.0.2:7", "198.18.0.1:9", size, index), {deadlines[index]}),
-                index == 1 ? WriteResult::unconfirmed : WriteResult::written);
+                index == 1 ? WriteResult::expired : WriteResult::written);
       if (index != 1) continue;
       // Neither another thread nor the host shares the deadline.
       write_packet(make_udp_packet("100.64.0.3:7", "198.18.0.1:9", size, 8), {}, 1);

@@ -52,6 +52,49 @@ TEST_F(ConfirmationTest, PacketThatWaitsInTheKernelBeyondItsDeadlineIsNotConfirm
   EXPECT_EQ(count_unconfirmed(), 1);
 }
 
+TEST_F(ConfirmationTest, PacketsBehindAPassedDeadlineAreWrittenInOrderUnderTheNextLease) {
+  claim_bundle(2, second_shard);
+  for (const int accepted_count : {0, 1, 4, 9}) {
+    forwarder_.set_lease_deadline(first_shard, now_ + 100ms);
+    core_.accepted_count = accepted_count;
+    run_for(200ms, [this](int index) {
+      for (int count = 0; count < 3; ++count) send_upstream(1 + index % 2);
+      send_upstream(1, make_ip_packet(get_address(9), get_address(0)));
+    });
+    core_.accepted_count.reset();
+    forwarder_.set_lease_deadline(first_shard, no_deadline);
+    run_for(100ms);
+  }
+  for (const uint32_t id : {1, 2}) {
+    EXPECT_EQ(get_totals(id).up.delivered, 1200);
+    EXPECT_EQ(core_.received[id].size(), 1200);
+    EXPECT_TRUE(std::ranges::is_sorted(core_.received[id]));
+    EXPECT_EQ(owned_[id].settled_below, owned_[id].next_sequence);
+  }
+  EXPECT_EQ(count_unconfirmed(), 0);
+  EXPECT_EQ(get_totals(1).up.undelivered[LossReason::source_address], 800);
+}
+
+TEST_F(ConfirmationTest, DeadlineThatPassesBetweenAWriteAndItsProbeLeavesNoDoubt) {
+  forwarder_.set_lease_deadline(first_shard, now_ + 500ms);
+  core_.accepted_count = 1;
+  send_upstream(1);
+  run_for(300ms);
+  expect_conservation();
+  EXPECT_EQ(get_totals(1).up.delivered, 1);
+}
+
+TEST_F(ConfirmationTest, HeldPacketsOfAClosedShardStayUnsettled) {
+  forwarder_.set_lease_deadline(first_shard, now_ + 500ms);
+  core_.accepted_count = 2;
+  send_every_millisecond(20ms);
+  forwarder_.close_shard(first_shard);
+  EXPECT_THAT(core_.received[1], testing::ElementsAre(0, 1));
+  const FencedBundle& bundle = *forwarder_.get_fence(first_shard).find_bundle(BundleId{1});
+  EXPECT_EQ(bundle.position.get_position(), 2);
+  EXPECT_EQ(bundle.unsettled_count, 0);
+}
+
 TEST_F(ConfirmationTest, HandoverOnABrokenPathCancelsTheWaitingWrites) {
   core_.is_connected = false;
   send_every_millisecond(300ms);

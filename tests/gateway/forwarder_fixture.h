@@ -20,9 +20,14 @@ class ForwarderTest : public testing::Test {
   struct Core final : CorePort {
     void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override {
       for (CorePacket& packet : packets) {
-        packet.result = WriteResult::written;
+        const bool is_expired = options.deadline != no_deadline && accepted_count && (*accepted_count)-- <= 0;
+        packet.result = is_expired ? WriteResult::expired : WriteResult::written;
+        if (is_expired) continue;
         if (!is_connected || failed_router == options.path_index % 2) continue;
-        if (options.deadline <= filter_time) continue;
+        if (options.deadline <= filter_time) {
+          ++silent_drop_count;
+          continue;
+        }
         const auto is_unrouted = [&](const std::optional<IpAddress>& address) {
           return unrouted_block && address && unrouted_block->contains(address->to_ipv4());
         };
@@ -31,6 +36,7 @@ class ForwarderTest : public testing::Test {
         if (packet.bundle_id != BundleId{}) received[to_underlying(packet.bundle_id)].push_back(packet.sequence);
       }
     }
+    [[nodiscard]] uint64_t get_silent_drop_count() const override { return silent_drop_count; }
     void cancel_waiting_writes() override { ++cancellation_count; }
     void set_packet_rate_limit(BundleId /*bundle_id*/, uint32_t packet_rate) override { rate_limit = packet_rate; }
 
@@ -38,6 +44,9 @@ class ForwarderTest : public testing::Test {
     bool is_returning_probes = true;
     // When the writes reach the deadline filter, which drops them without a report.
     TimePoint filter_time = distant_past;
+    uint64_t silent_drop_count = 0;
+    // The deadline passes after so many more packets.
+    std::optional<int> accepted_count;
     std::optional<uint32_t> failed_router;
     // A reverse path check drops the packets from it.
     std::optional<PoolBlock> unrouted_block;

@@ -78,7 +78,7 @@ class PathModel : public PathFixture {
         if (!path->is_usable()) return;
         const bool is_lost = fault_ && fault_->affects_path(get_upstream_router(), is_ipv4) &&
                              (fault_->member_count == 1 || now > start_time_ + get_detection_time());
-        writes_.push_back({path->request_probe(is_ipv4, no_deadline), is_lost});
+        writes_.push_back({path->request_probe(is_ipv4), is_lost});
       }
     };
     run_for(duration, write_packets, [this] {

@@ -8,7 +8,7 @@ using management::PathStatus;
 class PathMonitorTest : public testing::Test, public PathFixture {
  protected:
   WriteVerdict write_and_judge(bool is_ipv4) {
-    const uint64_t number = path->request_probe(is_ipv4, no_deadline);
+    const uint64_t number = path->request_probe(is_ipv4);
     WriteVerdict verdict = WriteVerdict::pending;
     run_for(200ms, nullptr, [&] {
       if (verdict == WriteVerdict::pending) verdict = path->get_verdict(number);
@@ -180,7 +180,7 @@ TEST_F(PathMonitorTest, CollectsOnlyTheBlockAndPrefixProbesOfOtherGateways) {
 
 TEST_F(PathMonitorTest, WritesPauseAndThenLeaveARouterWithoutADefaultRoute) {
   core.stale_index = 0;
-  const uint64_t probe_number = path->request_probe(/*is_ipv4=*/true, no_deadline);
+  const uint64_t probe_number = path->request_probe(/*is_ipv4=*/true);
   run_for(10ms);
   EXPECT_EQ(path->get_verdict(probe_number), WriteVerdict::confirmed);
   run_for(100ms);

@@ -41,6 +41,8 @@ class CoreLink {
     const std::scoped_lock lock(mutex_);
     return silent_drop_cause_;
   }
+  // Returns whether a packet that the deadline filter drops has the result `failed`.
+  [[nodiscard]] virtual bool reports_filter_drops() const { return false; }
   // Returns the index of the core_thread whose deadline applies to `thread_index`.
   [[nodiscard]] virtual size_t get_deadline_index(size_t thread_index) const { return thread_index; }
   // Returns the addresses of both ends.

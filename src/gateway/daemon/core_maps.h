@@ -62,7 +62,9 @@ struct core_thread {
   __u64 write_generation;
   // Polices the probes of other gateways, like core_slot::next_time_ns.
   __u64 next_probe_time_ns;
-  __u64 padding[2];
+  // The packets that the filter has dropped, for either reason.
+  __u64 expired_count;
+  __u64 padding;
   // Geneve datagrams that are malformed or come from another address. Only thread 0 has any.
   __u64 rejected_count;
   __u64 has_drops;

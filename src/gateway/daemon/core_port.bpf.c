@@ -456,11 +456,14 @@ int sb_receive_geneve(struct __sk_buff* packet) {
   return 0;
 }
 
-static __always_inline int check_deadline(__u32 thread_index) {
-  struct core_thread* thread = find_element(&threads, thread_index);
-  if (!thread) return TC_ACT_SHOT;
+static __always_inline int drop_expired_packet(struct core_thread* thread) {
+  __sync_fetch_and_add(&thread->expired_count, 1);
+  return TC_ACT_SHOT;
+}
+
+static __always_inline int check_deadline(struct core_thread* thread) {
   ++thread->filtered_count;
-  return bpf_ktime_get_ns() < thread->deadline_ns ? TC_ACT_UNSPEC : TC_ACT_SHOT;
+  return bpf_ktime_get_ns() < thread->deadline_ns ? TC_ACT_UNSPEC : drop_expired_packet(thread);
 }
 
 // At the egress of an interface toward the core.
@@ -471,19 +474,23 @@ int sb_deadline(struct __sk_buff* packet) {
   if (!thread_index) return TC_ACT_UNSPEC;
   // Linux derives the priority from IP_TOS. A qdisc with bands would then reorder a bundle's packets and the probes.
   packet->priority = 0;
-  const int verdict = check_deadline(*thread_index);
+  struct core_thread* thread = find_element(&threads, *thread_index);
+  if (!thread) return TC_ACT_SHOT;
+  const int verdict = check_deadline(thread);
   // A Geneve datagram can wait for the neighbour's address, while later writes raise the thread's deadline.
   const __u64 transmit_time = packet->tstamp;
   if (transmit_time == 0) return verdict;
   packet->tstamp = 0;
-  const struct core_thread* thread = find_element(&threads, *thread_index);
-  if (!thread || ((transmit_time ^ thread->write_generation) & write_generation_mask) != 0) return TC_ACT_SHOT;
+  if (((transmit_time ^ thread->write_generation) & write_generation_mask) != 0) return drop_expired_packet(thread);
   const __u64 deadline_ns = (transmit_time & ~(__u64)write_generation_mask) * transmit_time_divisor;
-  return bpf_ktime_get_ns() < deadline_ns ? verdict : TC_ACT_SHOT;
+  return bpf_ktime_get_ns() < deadline_ns ? verdict : drop_expired_packet(thread);
 }
 
 // At the ingress of a TUN device, whose writers take turns with the deadline of thread 0.
 SEC("tc")
-int sb_deadline_tun(struct __sk_buff* packet) { return check_deadline(0); }
+int sb_deadline_tun(struct __sk_buff* packet) {
+  struct core_thread* thread = find_element(&threads, 0);
+  return thread ? check_deadline(thread) : TC_ACT_SHOT;
+}
 
 char program_license[] SEC("license") = "Apache-2.0";

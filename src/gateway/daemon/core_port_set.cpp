@@ -150,18 +150,24 @@ class CorePortSet::Port final : public CoreInterface {
     }
     // A write that may be dropped silently would count as delivered. The probes fail too, so the shards move.
     if (output_.empty() || state_.has_link_error || state_.link->may_drop_silently()) return;
-    state_.link->write_packets(thread_index_, output_, options);
+    if (read_monotonic_clock() < options.deadline) state_.link->write_packets(thread_index_, output_, options);
     if (std::ranges::count(output_, WriteResult::written, &CorePacket::result) > 0) {
       int& count = unfiltered_write_counts_[options.path_index % unfiltered_write_counts_.size()];
       const uint64_t previous_count = std::exchange(filtered_count_, read_filtered_count());
       count = filtered_count_ == previous_count ? std::min(count + 1, max_unfiltered_write_count) : 0;
     }
     if (read_monotonic_clock() < options.deadline) return;
-    for (CorePacket* packet : output_) packet->result = WriteResult::unconfirmed;
+    for (auto packet = output_.rbegin(); packet != output_.rend() && (*packet)->result == WriteResult::failed; ++packet)
+      (*packet)->result = WriteResult::expired;
   }
 
   void cancel_waiting_writes() override {
     ++std::atomic_ref(state_.programs.get_thread(thread_index_).write_generation);
+  }
+  [[nodiscard]] uint64_t get_silent_drop_count() const override {
+    if (state_.link->reports_filter_drops()) return 0;
+    return std::atomic_ref(state_.programs.get_thread(state_.link->get_deadline_index(thread_index_)).expired_count)
+        .load();
   }
   [[nodiscard]] std::optional<uint64_t> find_probe_token() const override {
     return state_.programs.get_probe_token(thread_index_);

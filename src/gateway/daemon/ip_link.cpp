@@ -113,6 +113,8 @@ class IpLink final : public CoreLink {
     }
   }
 
+  // The filter runs inside sendmmsg(), which returns ENOBUFS for a drop.
+  [[nodiscard]] bool reports_filter_drops() const override { return true; }
   [[nodiscard]] uint32_t get_router_count() const override { return static_cast<uint32_t>(routers_.size()); }
 
   [[nodiscard]] bool lacks_default_route(uint32_t router_index) const override {

@@ -45,6 +45,7 @@ void Forwarder::open_shard(ShardId shard_id, TimePoint now) {
 
 void Forwarder::close_shard(ShardId shard_id) {
   Shard& shard = get_shard(shard_id);
+  upstream_.discard_held_packets(shard_id);
   upstream_.settle_shard(shard_id);
   detach_owners(shard, std::nullopt, trunk::SignalKind::close);
   for (FencedBundle& bundle : shard.fence.get_bundles()) {
@@ -184,6 +185,8 @@ void Forwarder::poll_shard(Shard& shard) {
   shard.lease_loss_time = now_ < shard.lease_deadline ? no_deadline : std::min(shard.lease_loss_time, now_);
   if (shard.lease_loss_time <= now_ - max_unleased_duration || has_lost_core())
     detach_owners(shard, std::nullopt, trunk::SignalKind::close);
+  if (const ShardId shard_id = shard.fence.get_shard_id(); upstream_.has_held_packets(shard_id) && can_write(shard))
+    upstream_.release_held_packets(shard_id, get_write_deadline(shard));
   handle_deferred_messages(shard);
   if (now_ >= shard.suspension_deadline) {
     for (const GatewayTrunk* trunk : list_trunks_with_backlog(shard.fence.get_shard_id())) {

@@ -154,6 +154,7 @@ class Forwarder {
   void prefetch_record_bundles(const GatewayTrunk& trunk, ByteView message);
   // `is_upstream` marks a packet for the core.
   [[nodiscard]] bool can_handle_message(const Shard& shard, bool is_upstream) const;
+  [[nodiscard]] bool can_write(const Shard& shard) const;
   [[nodiscard]] TimePoint get_write_deadline(const Shard& shard) const;
   void defer_message(Shard& shard, GatewayTrunk& trunk, Bytes message);
   void handle_deferred_messages(Shard& shard);

@@ -108,6 +108,10 @@ void Forwarder::handle_late_checkpoint(const trunk::Checkpoint& checkpoint) {
 bool Forwarder::can_handle_message(const Shard& shard, bool is_upstream) const {
   if (shard.state == ShardState::closed) return false;
   if (!is_upstream) return now_ + lease_margin < shard.lease_deadline;
+  return can_write(shard) && !upstream_.has_held_packets(shard.fence.get_shard_id());
+}
+
+bool Forwarder::can_write(const Shard& shard) const {
   return now_ + lease_margin < get_write_deadline(shard) && path_.is_usable() &&
          !path_.has_unproven_sources(shard.fence.get_shard_id());
 }

@@ -88,7 +88,8 @@ bool Forwarder::is_suspended(ShardId shard_id) {
   const Shard& shard = get_shard(shard_id);
   const auto is_suspending = [](const auto& entry) { return entry.second.state == AttachmentState::suspending; };
   return std::ranges::none_of(shard.attachments, is_suspending) && list_trunks_with_backlog(shard_id).empty() &&
-         (!upstream_.has_unsettled_entry(shard_id) || (now_ >= shard.suspension_deadline && !path_.is_usable()));
+         ((!upstream_.has_unsettled_entry(shard_id) && !upstream_.has_held_packets(shard_id)) ||
+          (now_ >= shard.suspension_deadline && !path_.is_usable()));
 }
 
 standby::Handover Forwarder::finish_suspension(ShardId shard_id) {

@@ -16,11 +16,10 @@ std::optional<LossReason> get_loss_reason(WriteResult result) {
   switch (result) {
     case WriteResult::failed:
       return LossReason::core_port;
-    case WriteResult::unconfirmed:
-      return LossReason::unconfirmed;
     case WriteResult::private_destination:
       return LossReason::source_address;
     case WriteResult::written:
+    case WriteResult::expired:
       break;
   }
   return std::nullopt;
@@ -56,6 +55,10 @@ UpstreamWriter::UpstreamWriter(CorePort& core_port, PathMonitor& path, Counters<
 void UpstreamWriter::add_packet(FencedBundle& bundle, const trunk::UpstreamPacket& record, TimePoint deadline) {
   const auto& [bundle_id, epoch, sequence, packet] = record;
   if (packets_.size() == max_batch_packet_count || buffer_.size() + packet.size() > max_batch_bytes) write_batch();
+  if (has_held_packets(bundle.shard_id)) [[unlikely]] {
+    ++bundle.unsettled_count;
+    return hold_entry({{&bundle, {sequence, sequence + 1}}, epoch, Bytes(packet.begin(), packet.end())});
+  }
   buffer_.insert(buffer_.end(), packet.begin(), packet.end());
   // Filled in place, because a copy from the stack would wait for the stores to `buffer_`.
   CorePacket& copy = packets_.emplace_back();
@@ -65,12 +68,39 @@ void UpstreamWriter::add_packet(FencedBundle& bundle, const trunk::UpstreamPacke
   copy.packet = ByteView(buffer_).last(packet.size());
   batch_deadline_ = std::min(batch_deadline_, deadline);
   Entry& entry = add_entry(bundle, sequence, sequence + 1);
-  entry.probe_number = path_.request_probe(/*is_ipv4=*/packet[0] >> 4 == 4, deadline);
+  entry.probe_number = path_.request_probe(/*is_ipv4=*/packet[0] >> 4 == 4);
   entry.size = static_cast<uint16_t>(packet.size());
 }
 
 void UpstreamWriter::add_undelivered_range(FencedBundle& bundle, SequenceRange range, LossReason reason) {
   add_entry(bundle, range.begin, range.end).loss = reason;
+  if (!has_held_packets(bundle.shard_id)) return;
+  hold_entry({entries_.back()});
+  entries_.pop_back();
+}
+
+void UpstreamWriter::hold_entry(HeldEntry held) { held_[held.entry.bundle->shard_id].push_back(std::move(held)); }
+
+std::vector<UpstreamWriter::HeldEntry> UpstreamWriter::take_held_entries(ShardId shard_id) {
+  auto node = held_.extract(shard_id);
+  if (!node) return {};
+  for (const HeldEntry& held : node.mapped()) --held.entry.bundle->unsettled_count;
+  return std::move(node.mapped());
+}
+
+void UpstreamWriter::release_held_packets(ShardId shard_id, TimePoint deadline) {
+  for (const auto& [entry, epoch, packet] : take_held_entries(shard_id)) {
+    if (entry.loss) {
+      add_undelivered_range(*entry.bundle, entry.range, *entry.loss);
+    } else {
+      add_packet(*entry.bundle, {entry.bundle->id, epoch, entry.range.begin, packet}, deadline);
+    }
+  }
+}
+
+void UpstreamWriter::discard_held_packets(ShardId shard_id) {
+  write_batch();
+  take_held_entries(shard_id);
 }
 
 UpstreamWriter::Entry& UpstreamWriter::add_entry(FencedBundle& bundle, SequenceNumber begin, SequenceNumber end) {
@@ -84,12 +114,27 @@ UpstreamWriter::Entry& UpstreamWriter::add_entry(FencedBundle& bundle, SequenceN
 void UpstreamWriter::write_batch() {
   if (packets_.empty()) return;
   core_port_.write_packets(packets_, {std::exchange(batch_deadline_, no_deadline), path_.get_path_index()});
-  auto entry = entries_.rbegin();
-  for (auto packet = packets_.rbegin(); packet != packets_.rend(); ++packet) {
-    while (entry->loss) ++entry;
-    (entry++)->loss = get_loss_reason(packet->result);
+  auto entry = entries_.end();
+  auto first_held = entries_.end();
+  auto first_held_packet = packets_.end();
+  for (auto packet = packets_.end(); packet != packets_.begin();) {
+    --packet;
+    --entry;
+    while (entry->loss) --entry;
+    entry->loss = get_loss_reason(packet->result);
     if (packet->result == WriteResult::private_destination) ++counters_[GatewayCounter::private_destination_packets];
+    if (packet->result == WriteResult::expired) std::tie(first_held, first_held_packet) = std::pair(entry, packet);
   }
+  for (entry = first_held; entry != entries_.end(); ++entry) {
+    if (entry->loss) {
+      hold_entry({*entry});
+      continue;
+    }
+    while (first_held_packet->result != WriteResult::expired) ++first_held_packet;
+    const CorePacket& packet = *first_held_packet++;
+    hold_entry({*entry, packet.epoch, Bytes(packet.packet.begin(), packet.packet.end())});
+  }
+  entries_.erase(first_held, entries_.end());
   packets_.clear();
   buffer_.clear();
 }
@@ -105,8 +150,10 @@ void UpstreamWriter::settle_entries() {
 
 void UpstreamWriter::settle_shard(ShardId shard_id) {
   write_batch();
-  // A handover does not wait for a broken path or for the end of the lease. The probes of the other shards' packets
-  // have deadlines too, so they confirm no cancelled packet.
+  for (const HeldEntry& held : take_held_entries(shard_id))
+    add_undelivered_range(*held.entry.bundle, held.entry.range, held.entry.loss.value_or(LossReason::core_port));
+  // A handover does not wait for a broken path or for the end of the lease. A cancelled packet of another shard is a
+  // silent drop, so no probe confirms it.
   if (!path_.is_usable()) core_port_.cancel_waiting_writes();
   const auto first = std::stable_partition(entries_.begin(), entries_.end(),
                                            [&](const Entry& entry) { return entry.bundle->shard_id != shard_id; });

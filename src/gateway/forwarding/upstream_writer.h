@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "gateway/forwarding/fenced_bundle.h"
@@ -10,7 +11,8 @@ namespace stackbond {
 
 // Writes the upstream packets of one thread to the core in batches, and *settles* each bundle's sequence numbers in
 // order: it counts them and tells the owner. A packet is delivered only if the PathMonitor confirms it, because the
-// agent frees a packet once it is settled.
+// agent frees a packet once it is settled. A packet whose deadline passes before its write is *held*, with all later
+// additions of its shard.
 class UpstreamWriter {
  public:
   UpstreamWriter(CorePort& core_port, PathMonitor& path, Counters<GatewayCounter>& counters);
@@ -22,9 +24,16 @@ class UpstreamWriter {
   void write_batch();
   // Settles the entries that have a verdict. Requires that write_batch() followed the latest addition.
   void settle_entries();
-  // Settles the shard's entries now, as `unconfirmed` where they have no verdict.
+  // Settles the shard's entries now: as `unconfirmed` where they have no verdict, and held packets as `core_port`.
   void settle_shard(ShardId shard_id);
   [[nodiscard]] bool has_unsettled_entry(ShardId shard_id) const;
+
+  // The caller adds no further message of the shard meanwhile, which bounds them.
+  [[nodiscard]] bool has_held_packets(ShardId shard_id) const { return !held_.empty() && held_.contains(shard_id); }
+  // Adds them again with a later `deadline`.
+  void release_held_packets(ShardId shard_id, TimePoint deadline);
+  // They stay unsettled, so the sites resend them in their next terms.
+  void discard_held_packets(ShardId shard_id);
 
  private:
   struct Entry {
@@ -36,6 +45,15 @@ class UpstreamWriter {
     std::optional<LossReason> loss;
   };
 
+  struct HeldEntry {
+    Entry entry;
+    // Without a loss.
+    Epoch epoch{};
+    Bytes packet;
+  };
+
+  void hold_entry(HeldEntry held);
+  std::vector<HeldEntry> take_held_entries(ShardId shard_id);
   Entry& add_entry(FencedBundle& bundle, SequenceNumber begin, SequenceNumber end);
   void settle_entries(std::span<const Entry> entries);
 
@@ -47,6 +65,8 @@ class UpstreamWriter {
   Bytes buffer_;
   std::vector<CorePacket> packets_;
   TimePoint batch_deadline_ = no_deadline;
+  // No vector is empty.
+  std::map<ShardId, std::vector<HeldEntry>> held_;
 };
 
 }  // namespace stackbond

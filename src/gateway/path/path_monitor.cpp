@@ -75,7 +75,7 @@ void PathMonitor::handle_forwarded_probe(const ForeignProbe& probe) {
 void PathMonitor::record_return(ShardId shard_id, const ProbeLabel& label, bool is_forwarded) {
   if (get_path_number(label) >= paths_.size()) return;
   RouterPath& path = paths_[get_path_number(label)];
-  if (label.kind == ProbeKind::confirmation) return upstream_.record_return(label);
+  if (label.kind == ProbeKind::confirmation) return upstream_.record_return(label, core_port_.get_silent_drop_count());
   if (label.kind == ProbeKind::sweep) return path.record_return(label, 0);
   if (label.kind == ProbeKind::prefix) {
     if (const auto entry = prefix_probes_.find(shard_id); entry != prefix_probes_.end())

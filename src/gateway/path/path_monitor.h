@@ -30,7 +30,7 @@ class PathMonitor {
 
   // See UpstreamPath.
   using Verdict = WriteVerdict;
-  uint64_t request_probe(bool is_ipv4, TimePoint deadline) { return upstream_.request_probe(is_ipv4, deadline); }
+  uint64_t request_probe(bool is_ipv4) { return upstream_.request_probe(is_ipv4); }
   [[nodiscard]] Verdict get_verdict(uint64_t number) const { return upstream_.get_verdict(number); }
   [[nodiscard]] bool is_usable() const { return upstream_.is_usable(); }
   [[nodiscard]] uint32_t get_path_index() const { return upstream_.get_path_index(); }

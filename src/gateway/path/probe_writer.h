@@ -92,7 +92,7 @@ class ProbeWriter {
   }
 
   // Only the probes that must also find a path's low MTU have the full size.
-  void write_probe(const ProbeTarget& target, TimePoint deadline = no_deadline) {
+  void write_probe(const ProbeTarget& target) {
     constexpr uint16_t first_port = 49152;
     const ProbeLabel& label = target.label;
     const bool is_full_size =
@@ -103,7 +103,7 @@ class ProbeWriter {
                             .number = label.encode(),
                             .source = {target.source, static_cast<uint16_t>(first_port + label.flow.port_index)},
                             .size = is_full_size ? uint16_t{max_packet_size} : min_path_probe_size},
-                           {deadline, get_path_index(label)});
+                           {.path_index = get_path_index(label)});
   }
 
  private:

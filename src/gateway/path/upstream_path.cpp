@@ -11,13 +11,17 @@ constexpr int path_change_round_count = count_rounds(timing::progress_timeout) -
 }  // namespace
 
 // A pool without an IPv6 prefix has no address for IPv6 probes, although a routed prefix may be IPv6.
-uint64_t UpstreamPath::request_probe(bool is_ipv4, TimePoint deadline) {
+uint64_t UpstreamPath::request_probe(bool is_ipv4) {
   idle_round_count_ = 0;
   const bool uses_ipv4 = is_ipv4 || !get_path(/*is_ipv4=*/false).get_primary_target();
-  return 2 * confirmers_[uses_ipv4].request_probe(deadline) + (uses_ipv4 ? 1 : 0);
+  return 2 * confirmers_[uses_ipv4].request_probe() + (uses_ipv4 ? 1 : 0);
 }
 
-void UpstreamPath::record_return(const ProbeLabel& label) {
+// A packet meets the deadline filter before its probe does, so the count includes it when that probe returns.
+void UpstreamPath::record_return(const ProbeLabel& label, uint64_t silent_drop_count) {
+  if (std::exchange(silent_drop_count_, silent_drop_count) != silent_drop_count) {
+    for (WriteConfirmer& confirmer : confirmers_) confirmer.reject_pending_probes();
+  }
   confirmers_[label.is_ipv4].record_return(label);
   has_new_return_ = has_new_return_ || label.is_ipv4;
 }

@@ -14,8 +14,9 @@ class UpstreamPath {
   UpstreamPath(std::span<const RouterPath> paths, ProbeWriter& writer) : paths_(paths), writer_(writer) {}
 
   // See WriteConfirmer::request_probe().
-  uint64_t request_probe(bool is_ipv4, TimePoint deadline);
-  void record_return(const ProbeLabel& label);
+  uint64_t request_probe(bool is_ipv4);
+  // `silent_drop_count` is that of the core port now.
+  void record_return(const ProbeLabel& label, uint64_t silent_drop_count);
   // Call it at the start of each round, before poll().
   void advance_round();
   void poll(TimePoint now);
@@ -47,6 +48,7 @@ class UpstreamPath {
   ProbeLabel label_;
   // Indexed by is_ipv4.
   std::array<WriteConfirmer, 2> confirmers_;
+  uint64_t silent_drop_count_ = 0;
   bool is_round_due_ = false;
   bool is_leaving_router_ = false;
   // The rounds since the latest upstream packet.

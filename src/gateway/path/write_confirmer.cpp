@@ -13,7 +13,7 @@ constexpr size_t max_confirmation_probe_count = 4096;
 void WriteConfirmer::write_probe(ProbeTarget target, bool is_proof, TimePoint now, ProbeWriter& writer) {
   target.label.kind = ProbeKind::confirmation;
   target.label.sequence = get_next_number();
-  writer.write_probe(target, std::exchange(deadline_, no_deadline));
+  writer.write_probe(target);
   probes_.push_back({now, is_proof, is_proof ? WriteVerdict::pending : WriteVerdict::unconfirmed});
   is_requested_ = false;
 }
@@ -41,10 +41,16 @@ void WriteConfirmer::declare_losses(TimePoint time) {
   }
 }
 
+void WriteConfirmer::reject_pending_probes() {
+  for (Probe& probe : probes_) {
+    if (probe.verdict == WriteVerdict::pending || &probe == &probes_.back())
+      probe = {probe.send_time, /*is_proof=*/false, WriteVerdict::unconfirmed};
+  }
+}
+
 void WriteConfirmer::discard_probes() {
   first_number_ += probes_.size() + (std::exchange(is_requested_, false) ? 1 : 0);
   probes_.clear();
-  deadline_ = no_deadline;
   silent_round_count_ = suspicion_round_count;
 }
 

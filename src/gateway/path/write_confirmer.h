@@ -17,10 +17,8 @@ class WriteConfirmer {
   // A probe is lost once one that was sent this much later has returned.
   static constexpr Duration max_reordering = suspicion_round_count * probe_interval;
 
-  // Returns the number of the probe that will follow the packet. That probe gets the packets' earliest `deadline`, so
-  // that it cannot confirm a packet that has waited in the kernel and was dropped.
-  uint64_t request_probe(TimePoint deadline) {
-    deadline_ = std::min(deadline_, deadline);
+  // Returns the number of the probe that will follow the packet.
+  uint64_t request_probe() {
     is_requested_ = true;
     return get_next_number();
   }
@@ -31,6 +29,8 @@ class WriteConfirmer {
   void advance_round() { silent_round_count_ = std::min(silent_round_count_ + 1, loss_round_count); }
   // Declares the unreturned probes from before `time` as lost. Forgets those that had a verdict at the previous call.
   void declare_losses(TimePoint time);
+  // The kernel has dropped some packet that was written up to now, so no probe so far proves its batch or the next.
+  void reject_pending_probes();
   // Call it when the writes change their path.
   void discard_probes();
 
@@ -56,7 +56,6 @@ class WriteConfirmer {
   std::deque<Probe> probes_;
   uint64_t first_number_ = 0;
   bool is_requested_ = false;
-  TimePoint deadline_ = no_deadline;
   int silent_round_count_ = suspicion_round_count;
   TimePoint returned_send_time_ = distant_past;
   TimePoint obsolete_before_ = distant_past;
