@@ -20,6 +20,7 @@ PLAN = """
 version = 1
 published_address = "10.0.0.1:4700"
 subscriber_prefixes = ["100.64.0.0/16"]
+private_prefixes = []
 hosts = [
   { id = 1, name = "1", address = "10.0.0.1", roles = ["ledger", "server", "gateway"] },
   { id = 2, name = "2", address = "10.0.0.2", roles = ["ledger"] },

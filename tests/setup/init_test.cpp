@@ -114,6 +114,12 @@ hosts = [{ id = 1, name = "core-1", address = "127.0.0.2", roles = ["ledger", "s
   write_group_files(read_group_plan(ConfigFile("plan.toml", plan)), directory_.get_path());
   EXPECT_EQ(std::get<TunLinkConfig>(read_core_port("core-1").link).device, "sbcore0");
   EXPECT_EQ(read_server("core-1").bird.socket_path, "");
+
+  EXPECT_THAT(
+      [&] {
+        read_group_plan(ConfigFile("plan.toml", absl::StrReplaceAll(plan, {{"127.0.0.2", "10.0.0.2"}})));
+      },
+      ThrowsMessage<ConfigError>(HasSubstr("private_prefixes is missing")));
 }
 
 TEST_F(InitTest, UsesAHostsOwnLinksAtBothEnds) {

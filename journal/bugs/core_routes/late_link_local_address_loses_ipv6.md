@@ -23,5 +23,5 @@ could not be tested with routers other than BIRD. Resetting the sessions would l
 connection. A separate link gets no next hop, because a route has one preferred source for all sessions. IPv6 path probes would show both.
 They were not tried, and need an IPv6 probe address in each pool block.
 
-**Tests:** `late_link_local_address_loses_ipv6` and `NextHopSelectorTest.*Session*`. `restart_after_late_link_local_address_loses_ipv6` is
-expected to fail.
+**Tests:** `late_link_local_address_loses_ipv6` and `NextHopSelectorTest.*Session*`. `restart_after_late_link_local_address_loses_ipv6` failed
+until [planned_next_hops.md](../../planned_next_hops.md) replaced this fix.

@@ -9,4 +9,6 @@ which is the README's workaround. 299 of 299 downstream IPv6 packets were still 
 
 It was not run with 15c68c6.
 
-**Test.** `tests/faults/moved_address_stays_ipv6_next_hop.py`, which is expected to fail.
+**Fix.** [planned_next_hops.md](../../planned_next_hops.md)
+
+**Test.** `tests/faults/moved_address_stays_ipv6_next_hop.py`.

@@ -269,7 +269,8 @@ GroupPlan read_group_plan(const ConfigFile& file) {
   const ConfigValue hosts = root.get("hosts");
   for (const ConfigValue& table : hosts.to_array(1, max_host_count)) plan.hosts.push_back(read_host(table, plan));
   check_roles(hosts, plan);
-  if (plan.bgp && !root.find("private_prefixes")) {
+  const bool has_private_network = !std::ranges::all_of(plan.hosts, &IpAddress::is_loopback, &HostPlan::address);
+  if (has_private_network && !root.find("private_prefixes")) {
     root.throw_error(
         "private_prefixes is missing. List the networks that subscribers must not reach, which cover every host and "
         "router, as in private_prefixes = [\"10.0.0.0/24\", \"fd00::/64\"]. An empty list closes only the "
