@@ -103,15 +103,24 @@ std::vector<Remainder> compute_remainders(const AccountSection& section,
       remainders[rows.rend() - row - 1].queued_count += static_cast<uint64_t>(-handed_count);
   }
   for (const auto& [holder, handed_count] : corrections) {
-    auto excess_count = static_cast<uint64_t>(std::max<int64_t>(handed_count, 0));
+    // A process counts in one generation, and the tenures of another have unrelated indexes.
+    const auto is_own_row = [process = holder.process](const GatewayRow& row) { return row.key.process == process; };
+    if (handed_count <= 0 || std::ranges::none_of(rows, is_own_row)) continue;
+    auto excess_count = static_cast<uint64_t>(handed_count);
     for (size_t index = rows.size(); index-- > 0;) {
-      if (rows[index].key.process == holder.process) cancel_counts(remainders[index].queued_count, excess_count);
+      if (is_own_row(rows[index])) cancel_counts(remainders[index].queued_count, excess_count);
     }
+    // The previous tenure's packets can reach only the successor of a handover. If no copy shows that such a successor
+    // has continued the term, `holder` is the gateway that forwarded.
+    const bool has_taken_over = std::ranges::any_of(rows, [&, key = holder](const GatewayRow& row) {
+      return is_own_row(row) && row.key.tenure_index + 1 >= key.tenure_index && row.failover_count > 0;
+    });
     for (size_t index = rows.size(); index-- > 0;) {
-      // If no copy shows that a handover's successor has continued the term, `holder` is the gateway that forwarded.
       const auto [tenure_index, process] = rows[index].key;
-      if (tenure_index == holder.tenure_index || (process == holder.process && tenure_index == holder.tenure_index + 1))
+      if (tenure_index == holder.tenure_index || (tenure_index + 1 == holder.tenure_index && !has_taken_over) ||
+          (tenure_index == holder.tenure_index + 1 && process == holder.process)) {
         cancel_counts(remainders[index].passed_count, excess_count);
+      }
     }
   }
   return remainders;
@@ -208,9 +217,7 @@ void Account::fold_rows(Generation generation, uint64_t end_index, Term end_term
   TermBase& base = section->term_base;
   for (size_t index = 0; index + 1 < section->terms.size() && section->terms[index].key < end_term; ++index) {
     const TermRow& term = section->terms[index];
-    const auto is_corrected = [&](const GatewayRow& row) {
-      return row.key.process == term.holder.writer.process || row.key.tenure_index == term.holder.writer.tenure_index;
-    };
+    const auto is_corrected = [&](const GatewayRow& row) { return row.key.process == term.holder.writer.process; };
     const bool is_limit_exceeded = section->terms.size() - index > max_term_count;
     if (!term.holder.is_final && !is_limit_exceeded && std::ranges::any_of(section->gateways, is_corrected)) break;
     base.summary.append_term(term, corrections);

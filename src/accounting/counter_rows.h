@@ -111,9 +111,11 @@ struct OwnerCounts {
   // What the site has reported, within the limits of SiteLimiter. Both cover the whole session.
   std::optional<SiteReport> report;
   SiteTotals earlier_totals;
+  // The downstream packets that have received a sequence number.
+  uint64_t sent_count = 0;
 
   STACKBOND_FIELDS(sent_bytes, queue_dropped_count, received_count, returned_count, forwarded_position, is_final,
-                   report, earlier_totals);
+                   report, earlier_totals, sent_count);
   friend bool operator==(const OwnerCounts&, const OwnerCounts&) = default;
 };
 

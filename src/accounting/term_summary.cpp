@@ -6,21 +6,25 @@ namespace {
 OpenPackets count_open_packets(const TermRow& term, std::vector<HolderCorrection>& corrections) {
   const auto& [key, session_id, holder, owner] = term;
   const uint64_t entered_count = std::max(holder.handed_count, owner.received_count);
-  if (holder.is_final) return {subtract_saturated(entered_count, holder.returned_count + owner.queue_dropped_count)};
-  const uint64_t returned_count = std::max(holder.returned_count, owner.returned_count);
+  const uint64_t returned_count = std::max(holder.returned_count, holder.is_final ? 0 : owner.returned_count);
+  OpenPackets packets{subtract_saturated(entered_count, returned_count + owner.queue_dropped_count)};
+  if (owner.is_final) packets.unsent_count = subtract_saturated(packets.count, owner.sent_count);
+  if (holder.is_final) return packets;
   const auto correction = static_cast<int64_t>(entered_count - holder.handed_count) -
                           static_cast<int64_t>(returned_count - holder.returned_count);
   if (correction != 0) corrections.push_back({holder.writer, correction});
-  const uint64_t count = subtract_saturated(entered_count, returned_count + owner.queue_dropped_count);
-  return {count, owner.is_final ? entered_count - owner.received_count : count, holder.writer};
+  packets.uncertain_count = owner.is_final ? entered_count - owner.received_count : packets.count;
+  packets.failed_holder = holder.writer;
+  return packets;
 }
 
 // Returns how many of `packets` the site has not settled.
 uint64_t subtract_settled_packets(const OpenPackets& packets, uint64_t settled_count,
                                   std::vector<HolderCorrection>& corrections) {
-  if (settled_count > packets.count)
-    corrections.push_back({packets.failed_holder, static_cast<int64_t>(settled_count - packets.count)});
-  return subtract_saturated(packets.count, settled_count);
+  const uint64_t max_sent_count = subtract_saturated(packets.count, packets.unsent_count);
+  if (settled_count > max_sent_count)
+    corrections.push_back({packets.failed_holder, static_cast<int64_t>(settled_count - max_sent_count)});
+  return packets.count - std::min(max_sent_count, settled_count);
 }
 
 }  // namespace
@@ -36,6 +40,7 @@ PacketCounts& PacketCounts::operator+=(const PacketCounts& other) {
 void OpenPackets::append_packets(const OpenPackets& later) {
   count += later.count;
   uncertain_count += later.uncertain_count;
+  unsent_count += later.unsent_count;
   if (later.failed_holder != RowKey()) failed_holder = later.failed_holder;
 }
 
@@ -115,8 +120,11 @@ uint64_t TermSummary::add_session(const SessionSummary& session, bool has_ended,
   count_lost_packets(session.head, session.first_settled_count, corrections);
   const uint64_t pending_count = subtract_settled_packets(
       session.tail, subtract_saturated(report.count_settled_packets(), report.settled_before_term), corrections);
-  if (has_ended) down.undelivered[LossReason::unconfirmed] += pending_count;
-  return pending_count;
+  if (!has_ended) return pending_count;
+  const uint64_t unsent_count = std::min(pending_count, session.tail.unsent_count);
+  down.undelivered[LossReason::owner_failure] += unsent_count;
+  down.undelivered[LossReason::unconfirmed] += pending_count - unsent_count;
+  return 0;
 }
 
 void TermSummary::close_inner_sessions() {

@@ -47,9 +47,11 @@ struct OpenPackets {
   // Those that may never have left a failed holder, and the latest such holder.
   uint64_t uncertain_count = 0;
   RowKey failed_holder;
+  // Those that have certainly not left for the site.
+  uint64_t unsent_count = 0;
 
   void append_packets(const OpenPackets& later);
-  STACKBOND_FIELDS(count, uncertain_count, failed_holder);
+  STACKBOND_FIELDS(count, uncertain_count, failed_holder, unsent_count);
   friend bool operator==(const OpenPackets&, const OpenPackets&) = default;
 };
 
@@ -98,7 +100,7 @@ struct TermSummary {
   void append_session(const SessionSummary& later, std::vector<HolderCorrection>& corrections);
   void count_lost_packets(const OpenPackets& packets, uint64_t settled_count,
                           std::vector<HolderCorrection>& corrections);
-  // Returns the downstream packets that the site has not explained.
+  // Returns the downstream packets that the site may still explain.
   uint64_t add_session(const SessionSummary& session, bool has_ended, std::vector<HolderCorrection>& corrections);
 };
 

@@ -52,7 +52,7 @@ void extend_counters(Shard& shard, TimePoint now, GatewayQuery& query) {
 
 // The indexes run through the served shards in turn, and a page ends with its shard.
 void extend_scan(Shard& shard, TimePoint now, GatewayQuery& query) {
-  const EpochFence& fence = shard.get_fence();
+  EpochFence& fence = shard.get_fence();
   management::BundleScan& scan = *query.response.mutable_scan();
   const auto bundle_count = static_cast<uint32_t>(fence.get_bundle_count());
   if (!query.scanned_bundle_count || bundle_count == 0) return;

@@ -97,6 +97,7 @@ trunk::FinalAccount OwnedBundle::finish_account() {
 
 void OwnedBundle::update_counts() {
   OwnerCounts& counts = term_row_.owner;
+  counts.sent_count = sent_count_;
   counts.sent_bytes = get_billed_bytes();
   counts.queue_dropped_count = link_->get_queue_dropped_count();
   counts.earlier_totals = site_limiter_.limit_totals(link_->get_site_totals());

@@ -59,12 +59,15 @@ TEST(AccountTest, PacketsThatAnOwnerReturnedToAFailedHolderAreUnconfirmed) {
   EXPECT_EQ(count_explained_packets(account), 10);
 }
 
-TEST(AccountTest, LastDeliveriesOfAFailedHolderHideNoOtherLoss) {
-  // The first holder has passed 7 packets that never arrived, and the second has handed out 50 that no copy has.
-  const Account account =
-      make_account({make_term(2, {.writer = second_holder}, {.received_count = 50, .is_final = true})},
-                   {{.key = first_holder, .entered_count = 7, .passed_count = 7}, {.key = second_holder}});
-  EXPECT_EQ(count_unconfirmed_packets(account), 7);
+// The first holder has passed 7 packets of which no copy has a receipt. The second has handed out 50 that no copy has.
+TEST(AccountTest, LastDeliveriesOfAFailedHolderExplainOnlyPacketsThatItCanHaveReceived) {
+  for (const uint64_t failover_count : {0, 1}) {
+    const Account account =
+        make_account({make_term(2, {.writer = second_holder}, {.received_count = 50, .is_final = true})},
+                     {{.key = first_holder, .entered_count = 7, .passed_count = 7},
+                      {.key = second_holder, .failover_count = failover_count}});
+    EXPECT_EQ(count_unconfirmed_packets(account), failover_count > 0 ? 7 : 0);
+  }
 }
 
 TEST(AccountTest, PassedPacketsArePendingWhileTheirSenderIsActive) {
@@ -74,6 +77,24 @@ TEST(AccountTest, PassedPacketsArePendingWhileTheirSenderIsActive) {
   EXPECT_EQ(totals.queued_count, 2);
   EXPECT_EQ(totals.down.count_packets(), 0);
   EXPECT_EQ(count_unconfirmed_packets(account), 2);
+}
+
+TEST(AccountTest, DeliveriesOfAFailedTermHideNoPacketThatALaterOwnerNeverSent) {
+  const Account account =
+      make_account({make_term(1, {.handed_count = 42, .writer = first_holder}),
+                    make_term(2, {.handed_count = 5, .is_final = true}, {.received_count = 5, .is_final = true}),
+                    make_term(3, {}, {.report = SiteReport{.delivered_count = 45, .settled_before_term = 45}})});
+  EXPECT_EQ(count_explained_packets(account), 50);
+}
+
+TEST(AccountTest, EndedSessionLeavesOnlyItsSentPacketsUnconfirmed) {
+  TermRow next_term = make_term(2);
+  next_term.session_id = SessionId{6};
+  const Account account = make_account(
+      {make_term(1, {.handed_count = 10, .is_final = true}, {.received_count = 9, .is_final = true, .sent_count = 3}),
+       next_term});
+  EXPECT_EQ(count_unconfirmed_packets(account), 3);
+  EXPECT_EQ(account.compute_totals().down.undelivered[LossReason::owner_failure], 7);
 }
 
 TEST(AccountTest, SiteTotalsBillWhatOwnerAndHolderHaveLost) {

@@ -129,6 +129,7 @@ class History {
     term_.owner.received_count += fate > 1 ? 1 : 0;
     term_.owner.queue_dropped_count += fate == 2 ? 1 : 0;
     const uint64_t size = fate > 2 ? 1 + draw_number(1500) : 0;
+    term_.owner.sent_count += fate > 2 ? 1 : 0;
     term_.owner.sent_bytes += size;
     usage.down_bytes += size;
     report_.passed_count += fate == 3 ? 1 : 0;
@@ -167,7 +168,7 @@ class History {
     if (draw_number(2) == 0) return copies.push_back(holder_copy_);
     TermRow row = term_;
     row.holder.handed_count = 0;
-    copies.emplace_back(AccountSection{.key = generation_, .terms = {row}});
+    copies.emplace_back(AccountSection{.key = generation_, .terms = {row}, .gateways = {{.key = holder_}}});
   }
 
   GatewayRow& get_holder_row() { return holder_copy_.get_gateway_row(generation_, holder_); }

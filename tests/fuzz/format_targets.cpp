@@ -49,7 +49,8 @@ void run_packet_input(ByteView input) {
   const uint64_t hash = identify_flow(packet).hash;
   mark_congestion(packet);
   STACKBOND_CHECK(identify_flow(packet).hash == hash);
-  FencedBundle bundle;
+  const CounterWriter writer;
+  FencedBundle bundle{.counters = BundleCounters(writer)};
   BufferedCorePort core_port;
   AddressTable<FencedBundle> table(core_port);
   table.set_routed_prefixes(std::array<std::string, 3>{"10.0.0.0/8", "2001:db8::/32", to_byte_string(input)}, bundle);

@@ -30,6 +30,30 @@ TEST_F(GatewayTest, PagesOfAScanCountEachBundleOnce) {
   EXPECT_THAT(lost_counts, testing::ElementsAre(2048, 2048, 904));
 }
 
+TEST_F(GatewayTest, TotalsKeepALossThatALateCopyExplains) {
+  commit_epoch(1, first_owner);
+  TrunkPeer first = connect_trunk(first_owner);
+  first.send_claim(1);
+  restart_gateway();
+  TrunkPeer second = connect_trunk(second_owner);
+  second.send_claim(2);
+  second.send_records(trunk::Skip{bundle_id, Epoch{2}, {5, 5}, LossReason::unconfirmed});
+  const auto scan_lost_packets = [&] {
+    StreamClient client(group_key, StreamPurpose::management, make_exchange(streams_.connect_stream({})));
+    management::Request request;
+    request.mutable_scan();
+    client.get_stream().send_message(view_bytes(request.SerializeAsString()));
+    management::Response response;
+    EXPECT_TRUE(response.ParseFromString(to_byte_string(client.receive_messages().at(0))));
+    return response.scan().up().lost_packets();
+  };
+  EXPECT_EQ(scan_lost_packets(), 5);
+  first.copy.term.holder = {.up_delivered_count = 5, .position = 5};
+  second.send_records(trunk::FinalAccount{ShardId{1}, bundle_id, first.copy.encode_account()});
+  EXPECT_EQ(get_counters().up().lost_packets(), 0);
+  EXPECT_EQ(scan_lost_packets(), 5);
+}
+
 TEST_F(GatewayTest, SiteCannotInventLossesInTheTotals) {
   TrunkPeer owner = connect_trunk(first_owner);
   owner.send_claim(1);

@@ -87,16 +87,20 @@ void add_bundle_counters(const EpochFence& fence, const AccountReader& reader, B
   saved.set_up_packets(bundle.saved_usage.up_packets);
 }
 
-// Unlike add_bundle_counters(), it leaves out the pending packets of released bundles. Their site may yet report them
-// as delivered, and the sums must never decrease.
-void scan_fence_bundles(const EpochFence& fence, const AccountReader& reader, const management::ScanRequest& request,
+// The sums are metrics, which must never decrease. Unlike add_bundle_counters(), it therefore leaves out the pending
+// packets of released bundles, and keeps a loss that a late copy has explained.
+void scan_fence_bundles(EpochFence& fence, const AccountReader& reader, const management::ScanRequest& request,
                         TimePoint now, management::BundleScan& scan) {
   const size_t end_index = std::min(fence.get_bundle_count(), request.start_index() + page_size);
   PacketCounts total_up;
   PacketCounts total_down;
   for (size_t index = request.start_index(); index < end_index; ++index) {
-    const FencedBundle& bundle = fence.get_bundles()[index];
-    const AccountTotals totals = bundle.counters.get_account().compute_totals(reader);
+    FencedBundle& bundle = fence.get_bundles()[index];
+    AccountTotals totals = bundle.counters.get_account().compute_totals(reader);
+    const auto keep_maximum = [](uint64_t& count, uint64_t& maximum) { count = maximum = std::max(count, maximum); };
+    keep_maximum(totals.up.undelivered[LossReason::unconfirmed], bundle.scanned_counts.up_unconfirmed);
+    keep_maximum(totals.down.undelivered[LossReason::unconfirmed], bundle.scanned_counts.down_unconfirmed);
+    keep_maximum(totals.down.undelivered[LossReason::owner_failure], bundle.scanned_counts.owner_failure);
     const PacketCounts up = limit_unverified_counts(totals.up);
     const PacketCounts& down = totals.down;
     total_up += up;

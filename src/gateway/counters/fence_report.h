@@ -14,7 +14,7 @@ void export_fence_records(const EpochFence& fence, const management::RecordReque
 // Adds nothing for an unknown bundle.
 void add_bundle_counters(const EpochFence& fence, const AccountReader& reader, BundleId bundle_id, TimePoint now,
                          management::Response& response);
-void scan_fence_bundles(const EpochFence& fence, const AccountReader& reader, const management::ScanRequest& request,
+void scan_fence_bundles(EpochFence& fence, const AccountReader& reader, const management::ScanRequest& request,
                         TimePoint now, management::BundleScan& scan);
 
 }  // namespace stackbond

@@ -49,6 +49,12 @@ struct alignas(cache_line_size) FencedBundle {
   uint32_t min_claim_index = 0;
   // What the ledger's checkpoint has.
   AccountUsage saved_usage;
+  // The highest values that a scan has reported of the counts that a late copy can lower.
+  struct {
+    uint64_t up_unconfirmed = 0;
+    uint64_t down_unconfirmed = 0;
+    uint64_t owner_failure = 0;
+  } scanned_counts;
   // The attachment of the latest accepted claim, until the epoch rises.
   trunk::Token trunk_token{};
   // Separated by spaces.
