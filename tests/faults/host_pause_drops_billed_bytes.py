@@ -10,7 +10,7 @@ import time
 
 from fixture.ledger_filter import select_owner_and_holder
 from fixture.recorded_group import Deployment, record_trigger
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 
 SITE_COUNT = 12
 PAUSE_DURATION_S = 1
@@ -39,4 +39,4 @@ def check_promise():
     return max(byte_counts) <= 0, format_result("0 unbilled bytes", max(byte_counts))
 
 
-run_test(check_promise, Expected.INTERMITTENT_FAILURE)
+run_test(check_promise)

@@ -6,7 +6,7 @@ standby's copies. The script stops at the first shortfall. --control crashes onl
 """
 
 from fixture.recorded_group import Lab, record_trigger
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 
 def check_promise():
@@ -26,4 +26,4 @@ def check_promise():
     return missing_byte_count == 0, f"expected 0 received bytes missing in delivered_bytes; got {missing_byte_count}"
 
 
-run_test(check_promise, Expected.INTERMITTENT_FAILURE)
+run_test(check_promise)

@@ -8,7 +8,7 @@ the true delay of that channel.
 
 from fixture.input_lab import Lab
 from fixture.payload_reader import measure_download
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 
 def check_promise():
@@ -22,4 +22,4 @@ def check_promise():
         )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

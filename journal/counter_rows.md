@@ -1,0 +1,68 @@
+# Counters as rows with one writer each
+
+Supersedes the merge rules of [counters_across_gateway_loss.md](counters_across_gateway_loss.md) and
+[witnesses.md](witnesses.md), and the fixes in `bugs/counters/` that are not about the outage list.
+
+## Problem
+
+A holder, an owner or a restore continued *one total* from a copy of unknown age. When two had counted on from one base, the
+maximum lost counts and the sum doubled them. 1,215 lines guessed that base, and each of 18 fixes exposed the next case. At eae0d1e
+a host's crash or pause left up to 0.4 s of bytes unbilled, a second restore lost usage, and `up_packets` fell by 5 to 26.
+
+## Design
+
+| Row | Key | Writer |
+|---|---|---|
+| `TermRow::holder` | Term | The holder. A handover passes it on with the exact replica. |
+| `TermRow::owner` | Term | The owner, also for what the site reports |
+| `GatewayRow` | Tenure index, process | That gateway thread, in any role |
+| `ReceiptRow` | The sender's row, the receiving process | The receiver |
+
+Every count starts at 0 and only rises, and copies merge by the maximum. No row has `unconfirmed` or `owner_failure`. Reading walks the terms in
+order, and takes for each hop what entered and did not leave. The upstream position became `UpstreamPosition`, with its rules unchanged.
+
+**Bytes.** At each new term the site sends three totals of its session. The bill is `max(bill so far, site's total) + this term`. That only
+rises with each input, and lies between the received and the sent bytes.
+
+**Folds.** Every 10 minutes the holder replaces the rows that its previous sweep saw by a summary, and at once beyond 8 terms or 32 gateway rows.
+Each etcd cluster identifier has its own section, so no fold crosses a restore.
+
+## Options that lost
+
+| Option | Why |
+|---|---|
+| One pool per first tenure, without counts of passed packets | A failed holder's uncopied deliveries are negative loss, and hide other loss in the pool. |
+| The site repeats its last eight terms | One cumulative total per term gives the same bound in under 31 bytes, and needs no list. |
+| A row per session | Sessions have no order to fold by. The session's report is in each term's row instead. |
+| Keys ordered by wall-clock time | A wrong clock would drop rows as folded. |
+| Fold a term as soon as both writers have finished it | The holder may lack an earlier term altogether, and would then ignore it. |
+| Seed a new generation with the previous one's session | A session survives a restore. A second restore raises the earlier generation beyond that seed, and the site's cumulative counts then double. Summaries are therefore a monoid, and keep their first and last session apart. |
+| Reports from gateway to gateway, beside those through the servers | One path is enough. Three gateway tests needed a witness. |
+| Clamp the site's report when reading | A site could move packets between reasons, so a count would fall. The owner clamps before it writes. |
+
+## Wrong guesses
+
+- A failed holder's excess first offset the unreceived packets of the previous tenure too. It hid 71 packets that a cut-off holder had passed into a
+  dead connection (`CutOffHoldersPacketsAreCountedAfterASecondFailover`). Without that offset, seed 741001894 counted 3 packets twice, because a
+  handover's successor had failed. It now applies only after a handover.
+- That offset was matched by the tenure index alone. The property test found at seeds 87 and 257 that a fold then changed a figure, because it also reached the
+  rows of another generation.
+- Between two reports of the site, a failed term's uncopied deliveries hid what a later owner had never sent (seed 800001200). An owner now records how many
+  packets it has sent.
+- The gateway's own queue counted as `pending`, which a released bundle shows as `unconfirmed`. It is a separate figure.
+
+## What cannot be known
+
+If a gateway fails after it has handed out packets that no copy has, those may have come from the core or from another gateway, whose
+passed packets then look lost. The account takes the lower total. The difference lies in that gateway's listed outage.
+
+A late row can explain an `unconfirmed` packet, so that count can fall. The metrics keep its maximum.
+
+## Counts that no other host has
+
+A standby that reaches nobody, drops packets and exits took its counts with it. Because a merge is idempotent, it simply appends its reports to
+a file in `/run`, and the next process sends them again (`UncountedLossTest.Standby*`).
+
+## Evidence
+
+`AccountMergeTest` compares random histories with a model that counts each packet. EVIDENCE
