@@ -43,9 +43,10 @@ void CoreModel::set_faults(std::set<size_t> unannounced_indexes, std::vector<Dis
 }
 
 CoreDelivery CoreModel::route_packet(ByteView packet) {
-  const uint64_t hash = mix_bits(hash_flow(packet));
+  const uint64_t hash = mix_bits(hash_flow(packet)) % routers_.size() +
+                        std::ranges::count(disturbances_, DisturbanceKind::flow_rehash, &Disturbance::kind);
   for (size_t offset = 0; offset < routers_.size(); ++offset) {
-    const size_t router_index = (hash % routers_.size() + offset) % routers_.size();
+    const size_t router_index = (hash + offset) % routers_.size();
     if (is_router_running(router_index)) return forward_packet(router_index, packet);
   }
   return {};
@@ -172,18 +173,28 @@ void CoreModel::queue_announcement(size_t router_index, size_t gateway_index) {
     table.pending_updates.emplace_back(events_.get_time(), announcement);
 }
 
-void CoreModel::apply_updates(size_t router_index, RouteFamily family) {
+Duration CoreModel::find_route_delay(size_t router_index, RouteFamily family, size_t gateway_index) const {
   Duration delay{};
   for (const Disturbance& disturbance : disturbances_) {
     const CoreScope& scope = disturbance.core_scope;
     if (disturbance.kind == DisturbanceKind::route_delay && scope.covers_router(router_index) &&
-        scope.covers_family(family)) {
+        scope.covers_family(family) && scope.gateway_index.value_or(gateway_index) == gateway_index) {
       delay = std::max(delay, disturbance.route_delay);
     }
   }
+  return delay;
+}
+
+void CoreModel::apply_updates(size_t router_index, RouteFamily family) {
   auto& [routes, updates] = routers_[router_index].tables[to_underlying(family)];
-  for (; !updates.empty() && events_.get_time() - updates.front().first >= delay; updates.pop_front()) {
-    const Announcement& update = updates.front().second;
+  for (auto entry = updates.begin(); entry != updates.end();) {
+    if (events_.get_time() - entry->first <
+        find_route_delay(router_index, family, entry->second.next_hop.gateway_index)) {
+      ++entry;
+      continue;
+    }
+    const Announcement update = std::move(entry->second);
+    entry = updates.erase(entry);
     routes.set_routes(update.next_hop, update.routes);
     spdlog::debug("router-{} applies {} routes of gateway-{} through router-{}: preferred_count={} backup_count={}",
                   router_index, get_name(family), update.next_hop.gateway_index, update.next_hop.router_index,

@@ -68,6 +68,7 @@ class CoreModel final : public CoreUplink {
   void update_routers();
   void update_session(size_t router_index, size_t gateway_index);
   void queue_announcement(size_t router_index, size_t gateway_index);
+  [[nodiscard]] Duration find_route_delay(size_t router_index, RouteFamily family, size_t gateway_index) const;
   void apply_updates(size_t router_index, RouteFamily family);
   [[nodiscard]] std::optional<RouteTable::NextHop> find_next_hop(size_t router_index, const IpAddress& address) const;
   CoreDelivery forward_packet(size_t router_index, ByteView packet);

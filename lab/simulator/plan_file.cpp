@@ -41,12 +41,13 @@ STACKBOND_PLAN_FIELDS(ServerSettings, count, max_bundles, max_channels, max_buff
 STACKBOND_PLAN_FIELDS(Scenario, seed, duration, warmup, stall_limit, servers, profiles, groups, traffic, faults);
 STACKBOND_PLAN_FIELDS(Degradation, max_delay, loss_probability, duplication_probability);
 STACKBOND_PLAN_FIELDS(LedgerDegradation, max_delay, lost_response_probability, watch_restart_probability);
-STACKBOND_PLAN_FIELDS(CoreScope, router_index, family, direction, bucket_index, bucket_count);
+STACKBOND_PLAN_FIELDS(CoreScope, router_index, family, gateway_index, direction, bucket_index, bucket_count);
 STACKBOND_PLAN_FIELDS(Disturbance, kind, start, duration, host, peer, thread_index, trigger, degradation,
                       ledger_degradation, core_scope, route_delay);
 STACKBOND_PLAN_FIELDS(OperatorChange, kind, start, site_index, rate_kbps);
 STACKBOND_PLAN_FIELDS(SimulationPlan, scenario, disturbances, changes, router_count, session_timeout, max_clock_drift,
-                      is_crash_announced, recovery_deadline, is_lossless, idle_timeout, max_term_datagram_count);
+                      is_crash_announced, recovery_deadline, is_lossless, max_added_delay, idle_timeout,
+                      max_term_datagram_count);
 
 template <typename T>
 concept PlanStruct = requires {

@@ -7,6 +7,10 @@ namespace {
 constexpr Duration first_drain_time = 1s;
 constexpr Duration max_drain_duration = 5s;
 constexpr Duration max_route_delay = 30s;
+// Beyond Gateway::shutdown_timeout. Each restarted gateway waits for it.
+constexpr Duration max_restart_route_delay = 13s;
+// A flow that returns sooner cannot be told from one whose old path is slower.
+constexpr Duration min_rehash_interval = 100ms;
 // Longer than any run.
 constexpr Duration forever = 1000s;
 // After the last route change.
@@ -48,26 +52,75 @@ Duration draw_drains(RandomStream& random, SimulationPlan& plan) {
   return time;
 }
 
+// One router is late, or the kernel of one gateway.
+Disturbance draw_route_delay(RandomStream& random, const SimulationPlan& plan, Duration delay) {
+  CoreScope scope;
+  const size_t kind = random.draw_index(4);
+  if (kind != 0) scope.router_index = random.draw_index(plan.router_count);
+  if (kind <= 1) scope.gateway_index = random.draw_index(plan.scenario.servers.gateway_count.value());
+  if (random.draw_index(4) == 0) scope.family = static_cast<RouteFamily>(random.draw_index(2));
+  return {.kind = DisturbanceKind::route_delay, .duration = forever, .core_scope = scope, .route_delay = delay};
+}
+
+void add_late_drains(RandomStream& random, SimulationPlan& plan) {
+  const Duration drain_end = draw_drains(random, plan);
+  plan.scenario.duration = drain_end + settling_duration;
+  if (random.draw_index(8) == 0) return;
+  const bool is_frozen = random.draw_index(4) == 0;
+  const Duration delay = is_frozen ? forever : random.draw_log_uniform(10ms, max_route_delay);
+  plan.disturbances.push_back(draw_route_delay(random, plan, delay));
+  if (!is_frozen) plan.scenario.duration += delay;
+  if (random.draw_index(2) == 0)
+    plan.disturbances.push_back(draw_route_delay(random, plan, random.draw_log_uniform(10ms, max_route_delay)));
+}
+
+// The flows move between a router that uses the successor and one that still uses the previous holder.
+void add_returning_flows(RandomStream& random, SimulationPlan& plan) {
+  // The flows are steady, because a pause would shorten the time for which one uses a router.
+  plan.scenario.traffic.rate_mbps = {};
+  plan.scenario.traffic.interactive_interval = random.draw_log_uniform(2ms, 20ms);
+  Duration time = first_drain_time + plan.scenario.stall_limit;
+  for (size_t count = 1 + random.draw_index(4); count > 0; --count) {
+    const Duration duration = random.draw_log_uniform(min_rehash_interval, 2s);
+    plan.disturbances.push_back({.kind = DisturbanceKind::flow_rehash, .start = time, .duration = duration});
+    time += duration + random.draw_log_uniform(min_rehash_interval, 2s);
+  }
+  plan.disturbances.push_back(
+      {.kind = DisturbanceKind::gateway_drain,
+       .start = first_drain_time,
+       .duration = time,
+       .host = get_gateway_host(random.draw_index(plan.scenario.servers.gateway_count.value()))});
+  plan.disturbances.push_back({.kind = DisturbanceKind::route_delay,
+                               .duration = forever,
+                               .core_scope = {.router_index = random.draw_index(plan.router_count)},
+                               .route_delay = forever});
+  plan.scenario.duration = first_drain_time + time + 2 * settling_duration;
+}
+
+// Each gateway gets SIGTERM in turn, after one server.
+void add_late_restarts(RandomStream& random, SimulationPlan& plan) {
+  const Duration delay = random.draw_log_uniform(10ms, max_restart_route_delay);
+  plan.disturbances.push_back(draw_route_delay(random, plan, delay));
+  plan.scenario.faults.push_back({.kind = FaultKind::rolling_restart,
+                                  .start = first_drain_time + random.draw_duration(1s),
+                                  .server_indexes = {0},
+                                  .restarts_gateways = true});
+  const auto gateway_count = static_cast<int>(plan.scenario.servers.gateway_count.value());
+  plan.scenario.duration = 2 * settling_duration + gateway_count * (2 * delay + settling_duration);
+}
+
 }  // namespace
 
 SimulationPlan make_random_drain_plan(uint64_t seed) {
   RandomStream random(mix_bits(~seed));
-  SimulationPlan plan{
-      .scenario = draw_lossless_scenario(random), .router_count = 2, .max_clock_drift = 1e-3, .is_lossless = true};
+  SimulationPlan plan{.scenario = draw_lossless_scenario(random),
+                      .router_count = 2,
+                      .max_clock_drift = 1e-3,
+                      .is_lossless = true,
+                      .max_added_delay = 200ms};
   plan.scenario.seed = seed;
-  const Duration drain_end = draw_drains(random, plan);
-  plan.scenario.duration = drain_end + settling_duration;
-  for (size_t count = random.draw_index(8) == 0 ? 0 : 1 + random.draw_index(2); count > 0; --count) {
-    const bool is_frozen = random.draw_index(4) == 0;
-    Disturbance delay{.kind = DisturbanceKind::route_delay,
-                      .duration = forever,
-                      .core_scope = {.router_index = random.draw_index(plan.router_count)},
-                      .route_delay = is_frozen ? forever : random.draw_log_uniform(10ms, max_route_delay)};
-    if (random.draw_index(4) == 0) delay.core_scope.family = static_cast<RouteFamily>(random.draw_index(2));
-    if (!is_frozen)
-      plan.scenario.duration = std::max(plan.scenario.duration, drain_end + delay.route_delay + settling_duration);
-    plan.disturbances.push_back(delay);
-  }
+  const size_t kind = random.draw_index(6);
+  (kind == 0 ? add_returning_flows : kind == 1 ? add_late_restarts : add_late_drains)(random, plan);
   return plan;
 }
 

@@ -151,6 +151,8 @@ Report Simulation::finish() {
         fmt::format("{} {} packets are missing in a lossless plan", count, get_name(direction)));
     report["simulation"]["unexpected_loss"] = count;
   }
+  if (const Duration delay = findings.interactive_delays.get_max(); delay > plan_.max_added_delay.value_or(delay))
+    report["failures"].push_back(fmt::format("a packet was delayed by {:.0f} ms", to_milliseconds(delay)));
   if (const size_t count = maintenance_->get_pending_restart_count(); count > 0) {
     report["failures"].push_back(fmt::format("a rolling_restart has {} processes left at the end of the run", count));
   }

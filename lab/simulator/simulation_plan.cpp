@@ -30,6 +30,7 @@ std::string describe_fault(const Scenario& scenario, const Fault& fault) {
 std::string describe_scope(const CoreScope& scope) {
   std::string text = scope.router_index ? fmt::format("router={}", *scope.router_index) : "router=all";
   if (scope.family) text += fmt::format(" family={}", get_name(*scope.family));
+  if (scope.gateway_index) text += fmt::format(" gateway={}", *scope.gateway_index);
   if (scope.direction != FaultDirection::both) text += fmt::format(" direction={}", get_name(scope.direction));
   if (scope.bucket_count > 1) text += fmt::format(" bucket={}/{}", scope.bucket_index, scope.bucket_count);
   return text;
@@ -64,6 +65,7 @@ std::string describe_arguments(const Disturbance& disturbance) {
     case DisturbanceKind::core_blackhole:
       return fmt::format("{} {}", host, describe_scope(disturbance.core_scope));
     case DisturbanceKind::replay:
+    case DisturbanceKind::flow_rehash:
       break;
   }
   return {};

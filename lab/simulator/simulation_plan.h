@@ -23,13 +23,14 @@ namespace stackbond::lab {
 // ledger_degradation The ledger is slow, loses responses and restarts watches.
 // replay             Earlier datagrams between sites and servers are sent again, some from another address.
 // gateway_drain      The operator drains the gateway `host`.
+// flow_rehash        The Internet sends each flow to the next router.
 // route_delay        The routers apply each change of their routes late, and catch up at the end.
 // router_failure     The routers are off.
 // core_link_failure  The links between the gateway `host` and the routers are down, which ends their BGP sessions.
 // core_blackhole     Those links drop packets, and the sessions stay up.
 STACKBOND_NAMED_ENUM(DisturbanceKind, process_kill, thread_pause, one_way_partition, fabric_degradation,
-                     ledger_degradation, replay, gateway_drain, route_delay, router_failure, core_link_failure,
-                     core_blackhole);
+                     ledger_degradation, replay, gateway_drain, flow_rehash, route_delay, router_failure,
+                     core_link_failure, core_blackhole);
 
 // The routers of a disturbance in the core, and the packets of a core_blackhole.
 struct CoreScope {
@@ -37,6 +38,8 @@ struct CoreScope {
   std::optional<size_t> router_index;
   // Empty: both. It also applies to a route_delay.
   std::optional<RouteFamily> family;
+  // Of a route_delay. Empty: all. Otherwise only this gateway's changes are late, as if its kernel delayed them.
+  std::optional<size_t> gateway_index;
   // As seen from the gateway.
   FaultDirection direction = FaultDirection::both;
   // The flows whose hash has this remainder, as on one member of a link aggregate.
@@ -63,7 +66,7 @@ struct Disturbance {
   CoreScope core_scope;
   Duration route_delay{};
 
-  [[nodiscard]] bool is_core_fault() const { return kind >= DisturbanceKind::route_delay; }
+  [[nodiscard]] bool is_core_fault() const { return kind >= DisturbanceKind::flow_rehash; }
 };
 
 // rate_plan      The site gets `rate_kbps` in both directions.
@@ -95,6 +98,8 @@ struct SimulationPlan {
   std::optional<Duration> recovery_deadline;
   // Every offered packet must be delivered.
   bool is_lossless = false;
+  // If set, no interactive packet may take this much longer than its site's fastest channel.
+  std::optional<Duration> max_added_delay;
   // The parallel lanes of the EventQueue, over which the servers and the sites are distributed.
   size_t lane_count = 0;
   // More than one excludes a trace, a recovery deadline and an event observer.

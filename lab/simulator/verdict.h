@@ -10,10 +10,9 @@
 namespace stackbond::lab {
 
 // The failures of a simulation that are no ViolationKind.
-// late_recovery A site carried no traffic at the recovery deadline, or a rolling restart did not end.
-// unexpected_loss A packet is missing in a lossless plan.
-// no_progress   The simulation did not end within its limit of CPU time.
-// crash         An exception, a failed check or a signal ended the simulation.
+// late_recovery A site carried no traffic at the recovery deadline, a packet was late, or a rolling restart did not
+// end. unexpected_loss A packet is missing in a lossless plan. no_progress   The simulation did not end within its
+// limit of CPU time. crash         An exception, a failed check or a signal ended the simulation.
 STACKBOND_NAMED_ENUM(SimulationFailure, late_recovery, unexpected_loss, no_progress, crash);
 
 // time_limit A promised time was exceeded.

@@ -11,6 +11,10 @@ namespace {
 
 // They take about a millisecond.
 constexpr size_t max_notices_per_poll = 256;
+// The last part of the shutdown's timeout, in which the accounts are saved.
+constexpr Duration final_shutdown_duration = timing::commit_timeout;
+// A running thread reads a full core port within this time, even if that never becomes empty.
+constexpr Duration max_backlog_age = timing::stall_timeout / 2;
 
 }  // namespace
 
@@ -63,9 +67,10 @@ class Gateway::Impl {
 
   TimePoint poll(TimePoint now) {
     set_time(now);
+    update_core_watermark();
     context_.capture.stamp_packets(now);
     context_.last_core_packet_time = std::min(context_.last_core_packet_time, now);
-    context_.health.update(context_.forwarder.get_last_probe_return_time(), context_.store.has_quorum());
+    context_.health.update(context_.store.has_quorum());
     if (!context_.is_draining) context_.drain_start_time = now;
     context_.is_draining = context_.directory.is_drained() || shutdown_deadline_ != no_deadline;
     if (shutdown_deadline_ != no_deadline) poll_shutdown();
@@ -133,6 +138,14 @@ class Gateway::Impl {
     context_.health.set_time(now);
   }
 
+  // The caller reads the core port between any two polls.
+  void update_core_watermark() {
+    if (context_.now == poll_time_) return;
+    const TimePoint previous_time = std::exchange(poll_time_, context_.now);
+    context_.core_watermark =
+        context_.core_lag == 0s ? previous_time : std::max(context_.core_watermark, previous_time - max_backlog_age);
+  }
+
   void create_shards() {
     const ShardDirectory& directory = context_.directory;
     if (!directory.is_loaded() || std::exchange(directory_version_, directory.get_version()) == directory.get_version())
@@ -144,15 +157,20 @@ class Gateway::Impl {
     }
   }
 
+  // A failed router can send probes here for ever, so only subscribers' packets extend the timeout.
   void poll_shutdown() {
-    if (!context_.is_stopping && is_every_shard(&Shard::is_drained)) {
+    const bool is_near_deadline = context_.now >= shutdown_deadline_ - final_shutdown_duration;
+    const bool is_forwarding = is_any_shard(is_near_deadline ? &Shard::is_forwarding_packets : &Shard::is_forwarding);
+    if (!context_.is_stopping && !is_forwarding && is_every_shard(&Shard::is_drained)) {
       context_.is_stopping = true;
       for (const auto& [shard_id, shard] : shards_) context_.forwarder.close_shard(shard_id);
     }
-    if (!is_any_shard(&Shard::is_blocked_by_ledger)) return;
+    const bool is_blocked_by_ledger = is_any_shard(&Shard::is_blocked_by_ledger);
+    if (!is_blocked_by_ledger && !(is_near_deadline && is_forwarding)) return;
     shutdown_deadline_ = context_.now + shutdown_timeout_;
     if (!std::exchange(has_logged_shutdown_delay_, true)) {
-      spdlog::warn("delaying the shutdown until the ledger has a quorum; a second signal ends the process");
+      spdlog::warn("delaying the shutdown until {}; a second signal ends the process",
+                   is_blocked_by_ledger ? "the ledger has a quorum" : "the core stops sending packets here");
     }
   }
 
@@ -198,7 +216,7 @@ class Gateway::Impl {
 
   bool handle_gateway_message(StreamId stream_id, SecureStream& stream, ByteView message) {
     if (const auto entry = standby_streams_.find(stream_id); entry != standby_streams_.end()) {
-      return entry->second->handle_standby_message(stream_id, message);
+      return entry->second->handle_gateway_message(stream_id, stream, message);
     }
     bool is_accepted = false;
     standby::StandbyRecords::parse_message(message, [&]<typename Record>(const Record& record) {
@@ -207,6 +225,9 @@ class Gateway::Impl {
         if (entry == shards_.end() || standby_streams_.contains(stream_id)) return;
         if constexpr (std::is_same_v<Record, standby::PositionReport>) {
           is_accepted = entry->second.handle_position_report(stream, record);
+        } else if constexpr (std::is_same_v<Record, standby::ForwardingStart>) {
+          is_accepted = entry->second.handle_forwarding_start(stream_id, stream, record);
+          if (is_accepted) standby_streams_.emplace(stream_id, &entry->second);
         } else {
           is_accepted = standby_streams_.emplace(stream_id, &entry->second).second;
           entry->second.handle_offer(stream_id, stream, record);
@@ -249,7 +270,8 @@ class Gateway::Impl {
   // The shards of this thread. None is ever removed.
   std::map<ShardId, Shard> shards_;
   uint64_t directory_version_ = 0;
-  // The accepted connections of standbys, and of clients that capture packets.
+  TimePoint poll_time_ = distant_past;
+  // The accepted connections of standbys and forwarders, and of clients that capture packets.
   absl::flat_hash_map<StreamId, Shard*> standby_streams_;
   std::set<StreamId> capture_streams_;
   // Only the first thread has any.

@@ -25,9 +25,6 @@ set_tests_properties(Faults.restore_frees_address_in_use
   Faults.sigterm_stalls_tcp_channels Faults.outage_loses_sessions PROPERTIES COST 100)
 # It holds the RTNL lock, which all network namespaces share.
 set_tests_properties(Faults.rtnl_wait_withdraws_routes PROPERTIES RUN_SERIAL ON)
-# These check the delay and the loss of a handover. Its route changes would wait for that lock while other tests create
-# and delete namespaces.
-set_tests_properties(Faults.drain_reorders_packets Faults.reboot_stalls_traffic PROPERTIES RUN_SERIAL ON)
 # These also run with FRR as the routers.
 foreach(name router_carrier_loss_acknowledges_lost_packets routers_loop_packets_in_handover
     slow_bfd_prolongs_takeover status_hides_router_sessions)

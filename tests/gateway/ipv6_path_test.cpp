@@ -34,7 +34,8 @@ TEST_F(Ipv6PathTest, HolderWithoutIpv6YieldsUntilIpv6Returns) {
   EXPECT_LT(duration, 500ms);
   group.take_transcript();
   group.run_for(10s);
-  EXPECT_THAT(group.take_transcript(), testing::ElementsAre("1 standby"));
+  EXPECT_THAT(group.take_transcript(), testing::IsEmpty());
+  EXPECT_EQ(group.read_shard().standby_id(), 1);
   EXPECT_TRUE(find_unreadiness_cause(group.query_gateway(first, {}).gateway()));
   ASSERT_EQ(group.read_shard().outages_size(), 1);
   const ledger::ShardOutage outage = group.read_shard().outages(0);

@@ -306,8 +306,11 @@ TEST_F(ShardLeaseTest, PacketsOfAPausedFormerStandbyCountOnceAcrossAHandover) {
   add_subscriber();
   group.store.write_key(make_drain_key(standby->options.gateway_id), "");
   group.run_for(1s);
+  // The packets stay in its queue.
+  holder.accepts_connections = false;
   for (int index = 0; index < 5; ++index) standby->gateway->handle_core_packet(make_ip_packet(address, address));
   group.run_for(50ms);
+  holder.accepts_connections = true;
   standby->is_paused = true;
   group.run_for(3s);
   group.store.write_key(make_drain_key(GatewayId{1}), "");

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/shard/standby_records.h"
+#include "gateway/shard/tenure_confirmation.h"
 #include "ledger/keys.h"
 #include "tests/gateway/gateway_group.h"
 
@@ -62,26 +63,6 @@ class ShardRoleTest : public testing::Test {
     return group.now - start_time;
   }
 
-  // One router sends a packet to the successor, and another still sends its route probes to the previous holder.
-  void start_handover_with_late_router() {
-    second.core_port.foreign_routes = {{0, first.routes.preferred.at(0).address}};
-    group.store.write_key(make_drain_key(GatewayId{1}), "");
-    measure_until_serving(second);
-    send_core_packets(second, 1);
-  }
-
-  uint64_t count_drops_after_successor_stall(Duration stall_duration, bool keeps_routes) {
-    group.store.write_key(make_drain_key(GatewayId{1}), "");
-    measure_until_serving(second);
-    second.is_paused = true;
-    group.run_for(stall_duration);
-    send_core_packets(second, 5);
-    second.is_paused = false;
-    second.has_core_link = keeps_routes;
-    group.run_for(1s);
-    return read_down_counters(second).queue_dropped_packets();
-  }
-
   GatewayGroup group;
   GatewayGroup::Node& first = group.start_gateway(1);
   GatewayGroup::Node& second = group.start_gateway(2);
@@ -105,7 +86,7 @@ TEST_F(ShardRoleTest, StandbyTakesOverOnlyAfterTheLeaseAndTheShardReturns) {
   group.run_for(2s);
   EXPECT_THAT(group.take_transcript(), ElementsAre("1 standby"));
   group.run_for(5s);
-  EXPECT_THAT(group.take_transcript(), ElementsAre("2 forwarding", "1 acquiring", "1 holder", "2 standby"));
+  EXPECT_THAT(group.take_transcript(), ElementsAre("2 handover", "1 acquiring", "2 standby", "1 holder"));
   EXPECT_EQ(group.read_shard().source(), ledger::ShardRecord::HANDOVER);
 }
 
@@ -119,7 +100,7 @@ TEST_F(ShardRoleTest, NoShardMovesWithoutALedgerQuorum) {
 TEST_F(ShardRoleTest, DrainedHolderHandsOverAndBecomesIdle) {
   group.store.write_key(make_drain_key(GatewayId{1}), "");
   group.run_for(3s);
-  EXPECT_THAT(group.take_transcript(), ElementsAre("1 forwarding", "2 acquiring", "2 holder", "1 idle"));
+  EXPECT_THAT(group.take_transcript(), ElementsAre("1 handover", "2 acquiring", "1 idle", "2 holder"));
   EXPECT_EQ(first.routes, GatewayRoutes());
   EXPECT_THAT(group.read_shard().outages(), IsEmpty());
 }
@@ -133,7 +114,7 @@ TEST_F(ShardRoleTest, HolderResumesIfTheLedgerFailsDuringAHandover) {
   group.run_for(600ms);
   send_core_packets(second, 2);
   group.run_for(3s);
-  EXPECT_THAT(group.take_transcript(), ElementsAre("1 forwarding", "2 acquiring", "1 holder", "2 standby"));
+  EXPECT_THAT(group.take_transcript(), ElementsAre("1 handover", "2 acquiring", "1 holder", "2 standby"));
   EXPECT_THAT(format_prefixes(first.routes.preferred), Contains("100.64.0.0/12"));
   const auto count_packets = [&](GatewayGroup::Node& node) {
     const management::DirectionCounters counters = read_down_counters(node);
@@ -155,7 +136,7 @@ TEST_F(ShardRoleTest, HolderResumesOnlyAfterTheSuccessorHasAborted) {
   group.has_quorum = false;
   second.is_paused = true;
   group.run_for(5s);
-  EXPECT_THAT(group.take_transcript(), ElementsAre("1 forwarding", "2 acquiring"));
+  EXPECT_THAT(group.take_transcript(), ElementsAre("1 handover", "2 acquiring"));
 }
 
 TEST_F(ShardRoleTest, DrainedGatewayReplacesAFailedSuccessor) {
@@ -201,9 +182,9 @@ TEST_F(ShardRoleTest, DrainedHolderKeepsTheShardFromAStandbyWithoutACorePath) {
 TEST_F(ShardRoleTest, HolderWithoutACorePathYieldsUntilItsPathReturns) {
   first.has_core_link = false;
   group.run_for(500ms);
-  EXPECT_THAT(group.take_transcript(), ElementsAre("1 forwarding", "2 acquiring", "2 holder"));
+  EXPECT_THAT(group.take_transcript(), ElementsAre("1 handover", "2 acquiring", "1 standby", "2 holder"));
   group.run_for(10s);
-  EXPECT_THAT(group.take_transcript(), ElementsAre("1 standby"));
+  EXPECT_THAT(group.take_transcript(), IsEmpty());
   first.has_core_link = true;
   group.run_for(1s);
   EXPECT_EQ(group.read_shard().holder_id(), 1);
@@ -283,93 +264,6 @@ TEST_F(ShardRoleTest, StandbyCountsWhatArrivesBeforeItsTakeoverAndRecordsTheOuta
   EXPECT_NEAR(outage.end_unix_ms() - crash_ms, 200, 5);
 }
 
-// The core returns to the previous holder, whose forwarded packets would overtake the queue.
-TEST_F(ShardRoleTest, NewHolderDropsItsQueueIfItsPathFailsDuringTheForwarding) {
-  group.store.write_key(make_drain_key(GatewayId{1}), "");
-  measure_until_serving(second);
-  first.is_paused = true;
-  send_core_packets(second, 5);
-  second.has_core_link = false;
-  group.run_for(1s);
-  EXPECT_EQ(read_down_counters(second).queue_dropped_packets(), 5);
-}
-
-TEST_F(ShardRoleTest, NewHolderKeepsItsQueueAfterAShortStall) {
-  EXPECT_EQ(count_drops_after_successor_stall(250ms, /*keeps_routes=*/true), 0);
-  // The subscriber has no owner.
-  EXPECT_EQ(count_lost_packets(second), 5);
-}
-
-TEST_F(ShardRoleTest, NewHolderDropsItsQueueAfterAStallThatEndedItsBgpSessions) {
-  EXPECT_EQ(count_drops_after_successor_stall(250ms, /*keeps_routes=*/false), 5);
-}
-
-TEST_F(ShardRoleTest, NewHolderDropsItsQueueAfterAStallThatTheWatchdogMayHaveSeen) {
-  EXPECT_EQ(count_drops_after_successor_stall(400ms, /*keeps_routes=*/true), 5);
-}
-
-TEST_F(ShardRoleTest, PreviousHolderForwardsUntilEveryRouterHasChangedItsRoute) {
-  start_handover_with_late_router();
-  group.run_for(1s);
-  send_core_packets(first, 5, /*source=*/1);
-  second.core_port.foreign_routes.clear();
-  group.run_for(150ms);
-  EXPECT_EQ(count_lost_packets(second), 6);
-}
-
-TEST_F(ShardRoleTest, NewHolderDropsThePacketsOfAFlowThatReturnedToThePreviousHolder) {
-  start_handover_with_late_router();
-  group.run_for(1s);
-  send_core_packets(second, 2);
-  group.run_for(20ms);
-  send_core_packets(first, 5);
-  group.run_for(20ms);
-  second.core_port.foreign_routes.clear();
-  send_core_packets(second, 4);
-  group.run_for(150ms);
-  EXPECT_EQ(read_down_counters(second).queue_dropped_packets(), 3);
-  EXPECT_EQ(count_lost_packets(second), 9);
-}
-
-TEST_F(ShardRoleTest, SilenceOfThePreviousHolderCountsFromBeforeTheRouteChange) {
-  start_handover_with_late_router();
-  first.is_paused = true;
-  group.run_for(standby::lease_duration);
-  second.core_port.foreign_routes.clear();
-  group.run_for(350ms);
-  EXPECT_EQ(count_lost_packets(second), 1);
-}
-
-TEST(ShardGroupTest, HandoverDoesNotWaitForARouterWithoutABgpSession) {
-  GatewayGroup group;
-  group.router_count = 2;
-  GatewayGroup::Node& first = group.start_gateway(1);
-  GatewayGroup::Node& second = group.start_gateway(2);
-  group.add_pool("100.64.0.0/12", 1);
-  const IpAddress address = IpAddress::from_ipv4(first_pool_address);
-  ledger::BundleRecord record;
-  record.set_ipv4_address(first_pool_address);
-  record.set_gateway_id(1);
-  group.write_subscriber(BundleId{1}, record);
-  group.run_for(2s);
-  second.core_port.foreign_routes = {{1, first.routes.preferred.at(0).address}};
-  second.core_port.sessionless_router_index = 1;
-  group.store.write_key(make_drain_key(GatewayId{1}), "");
-  group.run_for(300ms);
-  second.gateway->handle_core_packet(make_ip_packet(address, address));
-  group.run_for(100ms);
-  EXPECT_EQ(first.gateway->get_role_name(ShardId{1}), "idle");
-}
-
-TEST_F(ShardRoleTest, ForwardingEndsIfARouterNeverChangesItsRoute) {
-  start_handover_with_late_router();
-  for (int step = 0; step < 170; ++step) {
-    send_core_packets(first, 1);
-    group.run_for(10ms);
-  }
-  EXPECT_NE(first.gateway->get_role_name(ShardId{1}), "forwarding");
-}
-
 TEST_F(ShardRoleTest, NewHolderEmptiesItsQueueAtAnyArrivalRate) {
   constexpr size_t backlog_count = 50'000;
   constexpr size_t step_count = 40;
@@ -424,6 +318,7 @@ TEST_F(ShardRoleTest, ShutdownWaitsUntilTheCorePortIsEmpty) {
 
 TEST_F(ShardRoleTest, StandbyReportsWhatItDropsToAHolderThatRemains) {
   start_witness();
+  first.accepts_connections = false;
   send_core_packets(second, 5);
   group.run_for(1200ms);
   EXPECT_EQ(read_down_counters(first).queue_dropped_packets(), 5);
@@ -431,6 +326,7 @@ TEST_F(ShardRoleTest, StandbyReportsWhatItDropsToAHolderThatRemains) {
 }
 
 TEST_F(ShardRoleTest, SuccessorDropsPacketsThatTheHolderMayHaveOvertaken) {
+  first.accepts_connections = false;
   send_core_packets(second, 5);
   group.store.write_key(make_drain_key(GatewayId{1}), "");
   EXPECT_LT(measure_until_serving(second), 1s);
@@ -454,8 +350,8 @@ TEST_F(ShardRoleTest, RemovalOfAFailedHolderAndStandbyLetsAnotherGatewayAcquire)
   for (const GatewayId id : {GatewayId{1}, GatewayId{2}}) {
     group.store.apply_transaction({.writes = {{make_gateway_key(id), std::nullopt}}});
   }
-  // A removed gateway may only be paused, so its lease must end first.
-  EXPECT_THAT(measure_until_serving(third) - standby::takeover_delay,
+  // A removed gateway may only be paused, so its confirmation must expire first.
+  EXPECT_THAT(measure_until_serving(third) - route_proof_duration,
               testing::AllOf(testing::Ge(0ms), testing::Lt(100ms)));
   EXPECT_EQ(group.read_shard().source(), ledger::ShardRecord::LEDGER);
 }
@@ -510,7 +406,7 @@ TEST_F(ShardRoleTest, StandbyNeverAnnouncesALongerPrefixThanTheHolder) {
   EXPECT_THAT(format_prefixes(first.routes.preferred), UnorderedElementsAre("100.64.0.0/12", "203.0.113.0/26"));
 }
 
-TEST_F(ShardRoleTest, PreviousHolderCountsLatePacketsForARoutedPrefix) {
+TEST_F(ShardRoleTest, PreviousHolderForwardsLatePacketsForARoutedPrefix) {
   start_witness();
   ledger::BundleRecord record = make_subscriber(first_pool_address);
   record.add_routed_prefixes("203.0.113.0/28");
@@ -520,21 +416,7 @@ TEST_F(ShardRoleTest, PreviousHolderCountsLatePacketsForARoutedPrefix) {
   const IpAddress address = *IpAddress::parse("203.0.113.1");
   first.gateway->handle_core_packet(make_ip_packet(address, address));
   group.run_for(1200ms);
-  EXPECT_EQ(read_down_counters(second).queue_dropped_packets(), 1);
-}
-
-TEST(ShardGroupTest, OnlyGatewayWaitsBrieflyForItsRecordAfterAPause) {
-  GatewayGroup group;
-  group.add_pool("100.64.0.0/16", 1);
-  GatewayGroup::Node& holder = group.start_gateway(1);
-  group.run_for(1s);
-  holder.is_paused = true;
-  group.run_for(2s);
-  holder.is_paused = group.has_quorum = false;
-  group.run_for(900ms);
-  EXPECT_THAT(holder.routes.preferred, IsEmpty());
-  group.run_for(200ms);
-  EXPECT_THAT(holder.routes.preferred, testing::Not(IsEmpty()));
+  EXPECT_EQ(count_lost_packets(second), 1);
 }
 
 TEST(ShardGroupTest, OnlyGatewayWithoutTheLedgerStopsBeforeItsSuccessorServes) {
@@ -566,7 +448,7 @@ TEST(ShardGroupTest, GatewayWaitsForTheLeaseOfItsIdentifierAtAnotherAddress) {
   record.set_trunk_address("10.0.2.1:4703");
   group.store.write_key(make_shard_key(ShardId{1}), record.SerializeAsString());
   group.start_gateway(1);
-  group.run_for(standby::takeover_delay);
+  group.run_for(route_proof_duration);
   EXPECT_THAT(group.take_transcript(), ElementsAre("1 acquiring"));
   group.run_for(100ms);
   EXPECT_THAT(group.take_transcript(), ElementsAre("1 holder"));
@@ -615,7 +497,7 @@ TEST(ShardGroupTest, NewGroupNeedsNoHandover) {
   }
   group.run_for(5s);
   EXPECT_THAT(count_shards_by_holder(group, 16), testing::Each(testing::Pair(testing::_, 4)));
-  EXPECT_THAT(group.take_transcript(), testing::Not(Contains(testing::HasSubstr("forwarding"))));
+  EXPECT_THAT(group.take_transcript(), testing::Not(Contains(testing::HasSubstr("handover"))));
 }
 
 TEST(ShardGroupTest, AddedGatewaysGetTheirShareAndAFailureSpreadsOverAllSurvivors) {

@@ -49,24 +49,5 @@ TEST_F(StaleRouterTest, FailureOfTheOtherRouterMovesNoShard) {
   EXPECT_THAT(group.take_transcript(), testing::Not(testing::Contains("2 holder")));
 }
 
-TEST_F(StaleRouterTest, ForwardingEndsOnceALateRouterWithASessionReturnsItsFirstProbe) {
-  const IpAddress address = *IpAddress::parse("100.64.0.2");
-  ledger::BundleRecord record;
-  record.set_ipv4_address(0x64400002);
-  record.set_gateway_id(1);
-  group.write_subscriber(BundleId{1}, record);
-  second.core_port.sessionless_router_index = {};
-  second.core_port.failed_router_indexes = {1};
-  group.run_for(1s);
-  group.store.write_key(make_drain_key(GatewayId{1}), "");
-  group.run_for(300ms);
-  second.gateway->handle_core_packet(make_ip_packet(address, address));
-  group.run_for(400ms);
-  EXPECT_EQ(first.gateway->get_role_name(ShardId{1}), "forwarding");
-  second.core_port.failed_router_indexes = {};
-  group.run_for(150ms);
-  EXPECT_EQ(first.gateway->get_role_name(ShardId{1}), "idle");
-}
-
 }  // namespace
 }  // namespace stackbond

@@ -6,11 +6,16 @@ stackbond_add_tests(simulator stackbond_simulator)
 # Any change of the code changes which seeds miss a limit. The limits are therefore far enough above the measured rates
 # (docs/simulator.md) that chance does not reach them.
 set(seed_options --count 3000 --max-late-percent 0.9 --max-miscounted-percent 0.7)
+set(drain_seed_count 300)
 if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  set(drain_seed_count 30)
   set(seed_options --count 300 --max-late-percent 2.5 --max-miscounted-percent 2)
 endif()
 add_test(NAME Simulator.PassesRandomSeeds
   COMMAND stackbond-lab simulate-random --seed 1 ${seed_options} --jobs ${seed_job_count})
+add_test(NAME Simulator.PassesRandomDrains
+  COMMAND stackbond-lab simulate-random --plans drains --seed 1 --count ${drain_seed_count} --jobs ${seed_job_count})
+set_tests_properties(Simulator.PassesRandomDrains PROPERTIES LABELS simulator PROCESSORS ${seed_job_count})
 # The faults of these seeds have lost packets or given wrong counters. A seed keeps its faults when the code changes.
 add_test(NAME Simulator.PassesRegressionSeeds COMMAND stackbond-lab simulate-random
   --max-late-percent 20 --max-miscounted-percent 5 --seed

@@ -1,7 +1,5 @@
 // After a takeover, the site sends again the upstream packets that the replaced holder has not written.
 
-#include <gtest/gtest-spi.h>
-
 #include "tests/simulator/test_plan.h"
 
 namespace stackbond::lab {
@@ -31,13 +29,18 @@ TEST(WriteBoundTest, PauseOfOwnerAndHolderLosesNoUpstreamPacket) {
   }
 }
 
-// A known issue: the successor cannot tell this pause from a crash before its timeout.
+// The successor cannot tell this pause from a crash after a write, so it must skip the packets that the site has sent
+// to the paused owner, and count them. The checker reports duplicates.
 TEST(WriteBoundTest, LongPauseOfOwnerAndHolder) {
   SimulationPlan plan = make_upload_plan();
   add_fault(plan, FaultKind::server_pause, 4s, 2s, {0});
   add_fault(plan, FaultKind::gateway_pause, 4s, 2s);
-  const uint64_t missing_count = count_missing_upstream_packets(plan);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
+  const Report report = run_and_expect_pass(plan);
+  const Report& up = report["traffic"]["up"];
+  const uint64_t missing_count = up["offered_packets"].get<uint64_t>() - up["delivered_packets"].get<uint64_t>();
+  EXPECT_THAT(missing_count,
+              testing::AllOf(testing::Gt(0), testing::Le(600ms / plan.scenario.traffic.interactive_interval)));
+  EXPECT_GE(report["unconfirmed_packets"], missing_count);
 }
 
 // The site still retains the packets that were written in the last round trip, and the checker reports duplicates.

@@ -11,7 +11,9 @@ namespace stackbond::ctl {
 std::optional<Report> drain_gateway(Context& context, const std::string& name, DrainOptions options);
 std::optional<Report> undrain_gateway(Context& context, const std::string& name);
 
-// Throws std::runtime_error if no gateway has `name`, or if that gateway answers a query.
-Report run_gateway_remove(Context& context, const std::string& name);
+// Waits until other gateways serve its shards. With `is_stopped` they need no proof from the routers, and `name` may be
+// the id of a gateway that is removed already. Throws std::runtime_error if no gateway has `name`, if that gateway
+// answers a query, or if the proof fails.
+Report run_gateway_remove(Context& context, const std::string& name, bool is_stopped);
 
 }  // namespace stackbond::ctl

@@ -183,10 +183,11 @@ class CommandLine {
   }
 
   void add_gateway_commands(CLI::App& group) {
-    const auto command = [this] { return run_gateway_remove(connect_to_group(), name_); };
-    add_command(group, "remove", "Delete the record of a gateway that has stopped for good", command)
-        ->add_option("NAME", name_, "Gateway name")
-        ->required();
+    const auto command = [this] { return run_gateway_remove(connect_to_group(), name_, is_gateway_stopped_); };
+    CLI::App* remove =
+        add_command(group, "remove", "Delete the record of a gateway that has stopped for good", command);
+    remove->add_option("NAME", name_, "Gateway name, or the id of a removed gateway")->required();
+    remove->add_flag("--stopped", is_gateway_stopped_, "Its host is off, so do not wait for the routers to prove that");
   }
 
   void add_maintenance_commands() {
@@ -230,6 +231,7 @@ class CommandLine {
   std::string passphrase_path_;
   RestoreArguments restore_arguments_;
   std::string name_;
+  bool is_gateway_stopped_ = false;
   std::string ipv4_prefix_;
   std::string ipv6_prefix_;
   uint16_t gateway_id_ = 0;

@@ -52,11 +52,7 @@ OutageRecorder::OutageRecorder(ShardState& shard, GatewayId previous_holder_id, 
     shard.accounted_time = limit_to_witness_times(shard, shard.accounted_time);
 }
 
-void OutageRecorder::start_takeover_outage() {
-  add_outage(previous_holder_id_, find_takeover_outage_start(), shard_.context.now);
-}
-
-void OutageRecorder::update(bool is_forwarding, bool is_preferred) {
+void OutageRecorder::update(bool is_preferred) {
   const TimePoint now = shard_.context.now;
   if (!is_preferred) {
     preference_loss_time_ = std::min(preference_loss_time_, now);
@@ -96,7 +92,7 @@ void OutageRecorder::update(bool is_forwarding, bool is_preferred) {
   // The gap may turn out to have begun before the latest complete round.
   if (probes.has_open_gap()) {
     shard_.accounted_time = std::min(shard_.accounted_time, probes.get_open_gap_start());
-  } else if (pending_outages_.empty() && !is_forwarding && is_preferred) {
+  } else if (pending_outages_.empty() && is_preferred) {
     shard_.accounted_time = std::max(shard_.accounted_time, probes.get_covered_time());
   }
 }

@@ -15,11 +15,9 @@ class OutageRecorder {
  public:
   OutageRecorder(ShardState& shard, GatewayId previous_holder_id, bool has_takeover_outage);
 
-  // The previous holder has failed while it forwarded.
-  void start_takeover_outage();
-  // Collects outages, and advances ShardState::accounted_time. Packets may still end at a holder that `is_forwarding`.
-  // Unless this gateway's route `is_preferred`, they may end at any other gateway.
-  void update(bool is_forwarding, bool is_preferred);
+  // Collects outages, and advances ShardState::accounted_time. Unless this gateway's route `is_preferred`, packets may
+  // end at any other gateway.
+  void update(bool is_preferred);
   // Call it only while the shard's record may be committed.
   void commit_outages();
 

@@ -9,8 +9,6 @@ namespace {
 
 // Polls are at most one heartbeat apart, so a longer gap than this means that the thread was stalled.
 constexpr Duration min_stall_duration = 3 * timing::heartbeat_interval;
-// The route watchdog's timeout is one lease, and starts at its last heartbeat before the stall.
-constexpr Duration min_watchdog_stall_duration = standby::lease_duration - min_stall_duration;
 constexpr Duration late_heartbeat_gap = standby::response_timeout;
 constexpr Duration lateness_window = timing::stall_timeout;
 constexpr Duration trunk_count_interval = timing::heartbeat_interval / 2;
@@ -22,14 +20,11 @@ static_assert(2 * trunk::heartbeat_interval < late_heartbeat_gap, "a working tru
 }  // namespace
 
 void ServiceHealth::set_time(TimePoint now) {
-  const Duration poll_gap = now - std::exchange(now_, now);
-  if (poll_gap > min_stall_duration) stall_end_time_ = now;
-  if (poll_gap > min_watchdog_stall_duration) rerouted_packet_time_ = get_stale_packet_time();
+  if (now - std::exchange(now_, now) > min_stall_duration) stall_end_time_ = now;
 }
 
-void ServiceHealth::update(TimePoint last_probe_return_time, bool has_quorum) {
+void ServiceHealth::update(bool has_quorum) {
   if (!has_quorum) last_no_quorum_time_ = now_;
-  last_probe_return_time_ = last_probe_return_time;
   if (now_ < next_count_time_) return;
   next_count_time_ = now_ + trunk_count_interval;
   working_trunk_count_ = 0;

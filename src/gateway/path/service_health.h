@@ -17,7 +17,7 @@ class ServiceHealth {
 
   // Call it with the time of every input and poll.
   void set_time(TimePoint now);
-  void update(TimePoint last_probe_return_time, bool has_quorum);
+  void update(bool has_quorum);
   // Every worker has a trunk to every thread. It sends a heartbeat only after the previous one was answered, so a trunk
   // that is slow in either direction has long gaps between them.
   void record_trunk_message(StreamId stream_id, bool is_heartbeat);
@@ -34,10 +34,6 @@ class ServiceHealth {
   [[nodiscard]] Duration measure_silence(TimePoint last_time) const;
   // A packet that the thread has read before this time may have waited during that stall.
   [[nodiscard]] TimePoint get_stale_packet_time() const { return stall_end_time_ + timing::heartbeat_interval; }
-  // The same for the last stall that was long enough for the watchdog to withdraw the routes.
-  [[nodiscard]] TimePoint get_rerouted_packet_time() const { return rerouted_packet_time_; }
-  // A shorter stall can end the BGP sessions. They stay down for longer than PathMonitor::is_down() needs.
-  [[nodiscard]] bool has_path_after_stall() const { return last_probe_return_time_ > get_stale_packet_time(); }
   [[nodiscard]] TimePoint get_last_no_quorum_time() const { return last_no_quorum_time_; }
 
   // Returns the number of trunks that are not silent, and that loss has not delayed recently.
@@ -61,9 +57,7 @@ class ServiceHealth {
   const StreamTransport& streams_;
   TimePoint now_ = distant_past;
   TimePoint stall_end_time_ = distant_past;
-  TimePoint rerouted_packet_time_ = distant_past;
   TimePoint last_no_quorum_time_ = distant_past;
-  TimePoint last_probe_return_time_ = distant_past;
   std::map<StreamId, Trunk> trunks_;
   // The latest late_time.
   TimePoint late_time_ = distant_past;

@@ -65,7 +65,8 @@ AcquiringRole::AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> pred
   if (!predecessor_) shard.context.forwarder.get_write_bounds(shard.id) = WriteBounds(get_replaced_tenure(shard));
   // The previous holder may have delivered later packets than those that arrived before it stopped, or during a stall.
   const TimePoint stop_time = source_ == ledger::ShardRecord::REPLICA ? shard.last_grant_time : distant_past;
-  shard.core_packets.drop_packets_before(std::max(stop_time, shard.context.health.get_stale_packet_time()));
+  if (!predecessor_)
+    shard.packets.drop_packets_before(std::max(stop_time, shard.context.health.get_stale_packet_time()));
   shard.start_reading_notices();
   if (!shard.record.is_committing()) propose_tenure();
 }
@@ -84,6 +85,7 @@ void AcquiringRole::propose_tenure() {
   const ledger::ShardRecord& previous = shard_.record.get_record();
   record.set_tenure_index(previous.tenure_index() + 1);
   *record.mutable_outages() = previous.outages();
+  record.set_unobserved_ms(previous.unobserved_ms());
   // After an abort of a handover, the previous holder uses its lease again.
   list_earlier_leases(shard_, record);
   if (shard_.context.directory.get_gateway_count() > 1) {
@@ -91,6 +93,10 @@ void AcquiringRole::propose_tenure() {
     // Nobody can replace a holder that is the only voter.
     if (record.witness_ids().empty()) *record.mutable_witness_ids() = previous.witness_ids();
   }
+  for (const uint32_t id : previous.stopped_gateway_ids()) {
+    if (id != record.holder_id()) record.add_stopped_gateway_ids(id);
+  }
+  shard_.confirmation.start_tenure(tenure_);
   shard_.record.commit_record(record, {NoticeReader::make_barrier(shard_.id, tenure_)});
 }
 
@@ -119,6 +125,7 @@ TimePoint AcquiringRole::poll() {
   if (is_aborted()) return link_deadline;
   if (!is_committed()) {
     if (!has_failed() && !shard_.record.is_committing()) propose_tenure();
+    shard_.peer_receiver.restart_connection_timeout();
     return std::min(link_deadline, abort_slow_handover());
   }
   if (phase_ == Phase::committing) start_loading();
@@ -137,9 +144,10 @@ TimePoint AcquiringRole::poll() {
   }
   if (phase_ == Phase::loading_notices && !shard_.notices->has_stored_notice()) phase_ = Phase::settling;
   if (phase_ != Phase::settling) return no_deadline;
+  if (is_awaiting_route_proof()) has_route_proof_ = has_every_route();
   const TimePoint settling_time = find_settling_time();
   if (now < settling_time) return std::min(link_deadline, settling_time);
-  shard_.core_packets.drop_packets_before(find_downstream_start_time());
+  shard_.packets.drop_packets_before(find_downstream_start_time());
   for (const ledger::ShardLease& lease : shard_.record.get_record().earlier_leases()) {
     if (predecessor_ || lease.holder_id() != to_underlying(previous_holder_id_) || is_removed(lease.holder_id()))
       continue;
@@ -167,15 +175,39 @@ bool AcquiringRole::is_removed(uint32_t gateway_id) const {
   return shard_.is_directory_current() && !shard_.context.directory.is_registered(static_cast<GatewayId>(gateway_id));
 }
 
-// A gateway that an operator has removed or replaced may only be paused. Without enough votes, it is assumed to use
-// and to grant no lease that starts after the commit.
+TimePoint AcquiringRole::find_quorum_grant_time(const ledger::ShardLease& lease, TimePoint standby_time) const {
+  return find_quorum_time(lease, standby_time, [this](ServerId id) { return shard_.get_vote(id).earlier_grant_time; });
+}
+
+// Another process with this gateway's identifier counts as removed.
+TimePoint AcquiringRole::assume_last_grant_time(const ledger::ShardLease& lease) const {
+  if (is_removed(lease.holder_id()) || lease.holder_id() == to_underlying(shard_.get_self_id())) return commit_time_;
+  return is_removed(lease.standby_id()) ? find_quorum_grant_time(lease, commit_time_) : no_deadline;
+}
+
 TimePoint AcquiringRole::find_last_grant_time(const ledger::ShardLease& lease) const {
-  const TimePoint standby_time = is_removed(lease.standby_id()) ? commit_time_ : find_stop_time(lease.standby_id());
-  const TimePoint quorum_time =
-      find_quorum_time(lease, standby_time, [this](ServerId id) { return shard_.get_vote(id).earlier_grant_time; });
-  if (is_removed(lease.holder_id()) || lease.holder_id() == to_underlying(shard_.get_self_id()))
-    return quorum_time == no_deadline ? commit_time_ : quorum_time;
-  return std::min(quorum_time, find_stop_time(lease.holder_id()));
+  const TimePoint known_time =
+      std::min(find_quorum_grant_time(lease, find_stop_time(lease.standby_id())), find_offer_time(lease.holder_id()));
+  if (known_time != no_deadline) return known_time;
+  const auto& stopped_ids = shard_.record.get_record().stopped_gateway_ids();
+  const uint32_t removed_id = is_removed(lease.holder_id()) ? lease.holder_id() : lease.standby_id();
+  const bool is_declared_stopped = std::ranges::find(stopped_ids, removed_id) != stopped_ids.end();
+  return has_route_proof_ || is_declared_stopped ? assume_last_grant_time(lease) : no_deadline;
+}
+
+bool AcquiringRole::is_awaiting_route_proof() const {
+  return phase_ == Phase::settling && !predecessor_ &&
+         std::ranges::any_of(shard_.record.get_record().earlier_leases(), [this](const ledger::ShardLease& lease) {
+           return find_last_grant_time(lease) == no_deadline && assume_last_grant_time(lease) != no_deadline;
+         });
+}
+
+bool AcquiringRole::has_every_route() const {
+  for (uint32_t index = 0; index < shard_.context.core_port.get_router_count(); ++index) {
+    const RouteReturns returns = shard_.context.path.get_route_returns(shard_.id, index);
+    if (std::max(returns.start_time, commit_time_) > returns.last_time - route_proof_duration) return false;
+  }
+  return true;
 }
 
 // A holder that has renewed its lease since its silence may have restored its routes, and forwards until that lease
@@ -220,6 +252,7 @@ void AcquiringRole::start_loading() {
   shard_.counters.get_store().start_merge();
   if (source_ == ledger::ShardRecord::HANDOVER) {
     ++context.counters[GatewayCounter::handovers];
+    predecessor_->report_commit();
     start_notice_delivery();
     phase_ = Phase::settling;
   } else if (source_ == ledger::ShardRecord::REPLICA) {

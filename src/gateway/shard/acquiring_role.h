@@ -18,16 +18,18 @@ class AcquiringRole {
   TimePoint poll();
 
   [[nodiscard]] Incarnation get_tenure() const { return tenure_; }
+  [[nodiscard]] bool is_aborted() const { return predecessor_ && predecessor_->is_aborted(); }
   // Returns false after an abort of the handover, whatever becomes of its commit.
   [[nodiscard]] bool is_committed() const { return shard_.record.get_tenure() == tenure_ && !is_aborted(); }
   // Returns whether the tenure is known not to be, or no longer to be, the current one.
   [[nodiscard]] bool has_failed() const;
   [[nodiscard]] bool is_ready() const { return phase_ == Phase::ready; }
+  // Returns whether it waits for the routers to show that a removed gateway is gone (tenure_confirmation.h).
+  [[nodiscard]] bool is_awaiting_route_proof() const;
   // Returns whether no earlier holder forwards downstream packets any more.
   [[nodiscard]] bool has_exclusive_downstream() const {
     return is_committed() && shard_.context.now >= find_downstream_start_time();
   }
-  std::unique_ptr<HolderLink> take_predecessor() { return std::move(predecessor_); }
   [[nodiscard]] GatewayId get_previous_holder_id() const { return previous_holder_id_; }
   // Returns whether the core may have sent packets to that gateway in vain. Stored accounts show an earlier holder even
   // if a restore has removed the shard's record.
@@ -41,7 +43,6 @@ class AcquiringRole {
  private:
   enum class Phase : uint8_t { committing, loading_accounts, awaiting_barrier, loading_notices, settling, ready };
 
-  [[nodiscard]] bool is_aborted() const { return predecessor_ && predecessor_->is_aborted(); }
   void propose_tenure();
   // Gives the shard back to the previous holder if the commit takes too long. Returns when to call it again.
   TimePoint abort_slow_handover();
@@ -51,7 +52,11 @@ class AcquiringRole {
   // Returns since when the gateway has neither used nor granted an earlier lease, or no_deadline if that is unknown.
   [[nodiscard]] TimePoint find_stop_time(uint32_t gateway_id) const;
   [[nodiscard]] bool is_removed(uint32_t gateway_id) const;
+  // Both return no_deadline if it is unknown. The first assumes that the removed gateways stopped before the commit.
+  [[nodiscard]] TimePoint assume_last_grant_time(const ledger::ShardLease& lease) const;
   [[nodiscard]] TimePoint find_last_grant_time(const ledger::ShardLease& lease) const;
+  [[nodiscard]] TimePoint find_quorum_grant_time(const ledger::ShardLease& lease, TimePoint standby_time) const;
+  [[nodiscard]] bool has_every_route() const;
   // An earlier holder may have overtaken a packet that arrived here before the result, which is no_deadline while votes
   // are missing.
   [[nodiscard]] TimePoint find_downstream_start_time() const;
@@ -66,6 +71,7 @@ class AcquiringRole {
   ledger::ShardRecord::Source source_;
   bool is_own_state_;
   Phase phase_ = Phase::committing;
+  bool has_route_proof_ = false;
   TimePoint start_time_;
   TimePoint commit_time_;
   std::map<GatewayId, TimePoint> first_offer_times_;

@@ -6,12 +6,8 @@ namespace stackbond {
 namespace {
 
 constexpr Duration holder_silence_timeout = standby::takeover_delay + standby::heartbeat_interval;
-// Three keepalives of a forwarding holder.
-constexpr Duration forwarding_silence_timeout = 3s;
-// A holder that has nothing more to forward says so within this time after the route change.
-constexpr Duration forwarding_end_timeout = timing::progress_timeout;
-// The longest time from the first router's route change to the last one's.
-constexpr Duration max_router_lag = 1500ms;
+// Three keepalives of a holder that awaits the result of its handover.
+constexpr Duration handover_silence_timeout = 3s;
 constexpr size_t max_clock_offset_count = 16;
 
 }  // namespace
@@ -41,10 +37,9 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   shard_.start_reading_notices();
   if (heartbeat.is_replica_complete) shard_.replicated_tenure = tenure_;
   is_standby_required_ = heartbeat.is_standby_required;
-  const bool may_lose_path = shard_.context.path.may_use_withdrawn_route(context.now);
   stream_.send_message(standby::StandbyRecords::encode_message(
       standby::Grant{.send_time = heartbeat.send_time,
-                     .record_revision = may_lose_path ? 0 : static_cast<uint64_t>(confirmed_revision_),
+                     .record_revision = static_cast<uint64_t>(confirmed_revision_),
                      .has_complete_replica = heartbeat.is_replica_complete && shard_.notices->is_loaded(),
                      .has_quorum = context.store.has_quorum() && !shard_.record.is_committing(),
                      .is_draining = context.is_draining,
@@ -65,11 +60,10 @@ void HolderLink::update_heartbeat_time(const standby::Heartbeat& heartbeat) {
 
 void HolderLink::handle_record(const standby::Handover& handover) {
   set_phase(Phase::handed_over);
-  handover_time_ = phase_time_;
-  // A holder without a core path has nothing to forward.
-  if (handover.core_silence_duration > 0) last_router_deadline_ = distant_past;
-  // The holder may have delivered later packets than those that arrived here while it still received some.
-  shard_.core_packets.drop_packets_before(handover_time_ - Duration(handover.core_silence_duration));
+  // The holder may have delivered later packets than those that waited here while it still received some.
+  if (!shard_.peer_forwarder.is_connected())
+    shard_.packets.drop_packets_before(phase_time_ - Duration(handover.core_silence_duration));
+  shard_.peer_receiver.expect_forwarder(shard_.record.get_holder_id());
   // The record has no send time. It was sent after the last heartbeat, so this bound holds for any delay.
   const TimePoint min_accounted_time =
       std::max(shard_.accounted_time, standby::decode_age(handover.accounted_age, heartbeat_time_));
@@ -83,21 +77,12 @@ void HolderLink::handle_record(const standby::Handover& handover) {
   shard_.context.forwarder.import_handover(shard_.id, handover, shard_.context.now);
 }
 
-void HolderLink::handle_record(const standby::ForwardedPacket& record) {
-  // The core's route has returned to the previous holder, so this packet is newer than those.
-  if (shard_.context.now > handover_time_) shard_.core_packets.drop_packets_before(handover_time_);
-  shard_.counters.count_received_packet(record.bundle_id, record.sender);
-  shard_.core_packets.record_forwarded_packet(record.packet);
-  shard_.forwarded_packets.add_packet(record.bundle_id, record.packet);
-}
-
-void HolderLink::handle_record(const standby::ForwardedProbe& record) {
-  shard_.context.path.handle_forwarded_probe({shard_.id, record.token, record.number});
-}
-
-void HolderLink::handle_record(const standby::ForwardingFinished& record) {
-  if (!is_aborted()) set_phase(Phase::finished);
-  stream_.send_message(standby::StandbyRecords::encode_message(record));
+void HolderLink::report_commit() {
+  if (!is_abortable()) return;
+  set_phase(Phase::committed);
+  const std::string record = shard_.record.get_record().SerializeAsString();
+  stream_.send_message(standby::StandbyRecords::encode_message(
+      standby::HandoverCommitted{static_cast<uint64_t>(shard_.record.get_revision()), view_bytes(record)}));
 }
 
 void HolderLink::abort_handover() {
@@ -108,17 +93,6 @@ void HolderLink::abort_handover() {
 void HolderLink::set_phase(Phase phase) {
   phase_ = phase;
   phase_time_ = shard_.context.now;
-}
-
-// The previous holder must forward until the last router has followed, which the route probes show.
-bool HolderLink::detect_route_change(bool is_committed) {
-  const TimePoint now = shard_.context.now;
-  if (shard_.context.path.has_route_converged(shard_.id)) last_router_deadline_ = distant_past;
-  if (shard_.core_packets.get_last_arrival_time() < phase_time_) return false;
-  // During a slow commit the previous holder's lease ends, and with it its preference. An abort needs the connection.
-  if (!is_committed && now >= phase_time_ + timing::progress_timeout) return false;
-  last_router_deadline_ = std::min(last_router_deadline_, now + max_router_lag);
-  return now >= last_router_deadline_;
 }
 
 // A watch still delivers a few updates after this host's requests have stopped reaching the ledger.
@@ -134,13 +108,6 @@ void HolderLink::confirm_revision() {
 TimePoint HolderLink::poll() {
   if (is_closed()) return no_deadline;
   confirm_revision();
-  const bool is_committed = shard_.record.get_holder_id() == shard_.get_self_id();
-  // Without a core path the route cannot change, and the previous holder is needed as a standby.
-  const bool has_lost_path = is_committed && shard_.context.path.is_down();
-  if (phase_ == Phase::handed_over && (detect_route_change(is_committed) || has_lost_path)) {
-    set_phase(Phase::route_changed);
-    stream_.send_message(standby::StandbyRecords::encode_message(standby::RouteChanged{}));
-  }
   const TimePoint deadline =
       std::max(get_silence_deadline(), shard_.context.health.get_stall_end_time() + standby::heartbeat_interval);
   if (shard_.context.now < deadline) return deadline;
@@ -148,15 +115,9 @@ TimePoint HolderLink::poll() {
   return no_deadline;
 }
 
-// After the route change the core's packets wait for the end of the connection, so that wait has an upper bound.
 TimePoint HolderLink::get_silence_deadline() const {
   if (is_aborted()) return phase_time_ + holder_silence_timeout;
-  if (phase_ == Phase::route_changed) {
-    // The route may have changed only because the watchdog of a stalled holder has withdrawn it.
-    return std::clamp(stream_.get_receive_time() + holder_silence_timeout, phase_time_ + forwarding_end_timeout,
-                      phase_time_ + holder_silence_timeout);
-  }
-  return stream_.get_receive_time() + (is_handed_over() ? forwarding_silence_timeout : holder_silence_timeout);
+  return stream_.get_receive_time() + (is_handed_over() ? handover_silence_timeout : holder_silence_timeout);
 }
 
 }  // namespace stackbond

@@ -6,7 +6,7 @@
 namespace stackbond {
 
 // The standby's end of the connection to a shard's holder. It keeps the replica and grants the lease. After a handover
-// it receives the packets that the previous holder forwards.
+// it tells the previous holder the result of the commit.
 class HolderLink {
  public:
   // Connects to the holder that the shard's record names at `address`.
@@ -17,23 +17,19 @@ class HolderLink {
 
   // Requires is_abortable(). The caller must never serve the tenure that it has proposed for the handover.
   void abort_handover();
+  // Call it once the shard's record names this gateway's tenure.
+  void report_commit();
 
   [[nodiscard]] bool is_abortable() const { return phase_ == Phase::handed_over && !is_closed(); }
-  // Whether the end of the forwarding still depends on the route probes.
-  [[nodiscard]] bool is_awaiting_routers() const {
-    return phase_ == Phase::handed_over && last_router_deadline_ != distant_past;
-  }
   [[nodiscard]] bool is_aborted() const { return phase_ == Phase::aborted; }
   [[nodiscard]] bool is_closed() const { return stream_.is_closed(); }
   [[nodiscard]] bool is_standby_required() const { return is_standby_required_; }
   [[nodiscard]] bool is_handed_over() const { return phase_ != Phase::replicating; }
   // Returns whether the previous holder has left an outage from ShardState::accounted_time on.
   [[nodiscard]] bool has_unlisted_outage() const { return has_unlisted_outage_; }
-  // Returns whether the previous holder has said that it forwards nothing more.
-  [[nodiscard]] bool is_forwarding_finished() const { return phase_ == Phase::finished; }
 
  private:
-  enum class Phase : uint8_t { replicating, handed_over, route_changed, finished, aborted };
+  enum class Phase : uint8_t { replicating, handed_over, committed, aborted };
 
   bool handle_message(ByteView message);
   void handle_record(const standby::Refusal& /*refusal*/) {
@@ -47,13 +43,9 @@ class HolderLink {
     shard_.replicator.import_bundle(state);
   }
   void handle_record(const standby::Handover& handover);
-  void handle_record(const standby::ForwardedPacket& record);
-  void handle_record(const standby::ForwardedProbe& record);
-  void handle_record(const standby::ForwardingFinished& record);
   void update_heartbeat_time(const standby::Heartbeat& heartbeat);
   void confirm_revision();
   void set_phase(Phase phase);
-  bool detect_route_change(bool is_committed);
   [[nodiscard]] TimePoint get_silence_deadline() const;
 
   ShardState& shard_;
@@ -69,9 +61,6 @@ class HolderLink {
   Revision confirmed_revision_ = 0;
   Phase phase_ = Phase::replicating;
   TimePoint phase_time_;
-  TimePoint handover_time_;
-  // From then on the first router that sends packets here is enough for a route change.
-  TimePoint last_router_deadline_ = no_deadline;
   bool has_unlisted_outage_ = false;
   bool is_refused_ = false;
   bool is_standby_required_ = false;

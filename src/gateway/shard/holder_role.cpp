@@ -10,7 +10,6 @@ constexpr Duration resumption_timeout = standby::lease_duration;
 // A handover stalls the shard until the successor's commit. It therefore starts only this soon after a commit that has
 // applied and that the successor has read.
 constexpr Duration max_test_commit_age = timing::silence_timeout;
-constexpr Duration max_drain_duration = Gateway::shutdown_timeout / 2;
 // A grant that shows the same fault of the trunks at the standby arrives within this time.
 constexpr Duration trunk_comparison_time = 3 * standby::heartbeat_interval;
 // A standby that ranks above the holder gets the shard after it has been responsive and healthy for this long.
@@ -28,8 +27,6 @@ constexpr Duration min_witness_change_interval = timing::stall_timeout;
 // A holder that reaches few servers and no standby may have the fault itself. Another gateway takes over within this
 // time.
 constexpr Duration minority_timeout = 3 * standby::lease_duration;
-// A packet from the core that waits longer for the lease is dropped and counted.
-constexpr Duration max_unleased_packet_age = timing::resume_limit;
 // A stall that is long enough for the watchdog to withdraw the routes leaves at most this much of the lease.
 constexpr Duration max_lease_after_route_withdrawal = 2 * timing::heartbeat_interval;
 // A queue shrinks by this many packets per poll. More would overflow a full trunk's queues or the core port, and none
@@ -41,13 +38,11 @@ constexpr bool has_far_fewer_trunks(uint32_t count, uint32_t other_count) { retu
 
 }  // namespace
 
-HolderRole::HolderRole(ShardState& shard, Incarnation tenure, std::unique_ptr<HolderLink> predecessor,
-                       GatewayId previous_holder_id, bool has_outage)
+HolderRole::HolderRole(ShardState& shard, Incarnation tenure, GatewayId previous_holder_id, bool has_outage)
     : shard_(shard),
       context_(shard.context),
       tenure_(tenure),
       start_time_(context_.now),
-      predecessor_(std::move(predecessor)),
       outages_(shard, previous_holder_id, has_outage),
       adequate_trunks_time_(context_.now) {
   shard.replicated_tenure = tenure;
@@ -56,7 +51,7 @@ HolderRole::HolderRole(ShardState& shard, Incarnation tenure, std::unique_ptr<Ho
 
 TimePoint HolderRole::get_lease_deadline() const {
   if (shard_.record.get_tenure() != tenure_ || context_.is_stopping || is_superseded_) return distant_past;
-  return (lease_start_ == no_deadline ? own_grant_time_ : lease_start_) + standby::lease_duration;
+  return std::min(std::min(lease_start_, context_.now) + standby::lease_duration, shard_.confirmation.get_deadline());
 }
 
 // The first grants may arrive after the start, and a standby that grants has not seen a takeover.
@@ -83,24 +78,6 @@ void HolderRole::update_lease() {
   if (const auto& proposal = record.get_proposal()) lease_start_ = std::min(lease_start_, find_lease_start(*proposal));
   // Without the ledger, an only voter learns from the servers that an operator has removed it.
   if (lease_start_ == no_deadline && context_.witnesses.is_superseded(shard_.id, tenure_)) is_superseded_ = true;
-}
-
-// An operator may have removed a paused holder that is the only voter, so that reads its record before it writes again.
-// It waits only briefly, because the traffic must not depend on the ledger.
-void HolderRole::renew_own_grant() {
-  const TimePoint now = context_.now;
-  if (std::exchange(poll_time_, now) <= now - standby::lease_duration && lease_start_ == no_deadline) {
-    record_read_deadline_ = now + timing::commit_timeout;
-    record_read_.emplace(context_.store, make_shard_key(shard_.id), [this](const WatchUpdate& update) {
-      for (const KeyValue& entry : update.entries) {
-        if (entry.key == make_shard_key(shard_.id)) shard_.record.apply_entry(entry);
-      }
-      record_read_deadline_ = distant_past;
-    });
-  }
-  if (now < record_read_deadline_) return;
-  record_read_.reset();
-  own_grant_time_ = now;
 }
 
 TimePoint HolderRole::find_lease_start(const ledger::ShardRecord& record) const {
@@ -167,6 +144,7 @@ void HolderRole::commit_voters(ledger::ShardRecord record) {
   context_.forwarder.set_lease_deadline(shard_.id, get_lease_deadline());
   context_.forwarder.poll(context_.now);
   record.clear_earlier_leases();
+  record.clear_stopped_gateway_ids();
   shard_.record.commit_record(record);
 }
 
@@ -188,9 +166,8 @@ TimePoint HolderRole::poll() {
     close_link();
   }
   update_lease();
-  renew_own_grant();
   TimePoint deadline = std::min(release_queued_packets(), shard_.quarantine.poll(context_.now));
-  outages_.update(predecessor_ != nullptr, !may_be_replaced() || context_.is_stopping);
+  outages_.update(!may_be_replaced() || context_.is_stopping);
   if (!is_suspending()) {
     compare_trunks();
     update_standby();
@@ -211,38 +188,25 @@ TimePoint HolderRole::poll() {
   return link_ ? std::min(deadline, link_->poll()) : deadline;
 }
 
-TimePoint HolderRole::release_queued_packets() {
-  const TimePoint deadline = predecessor_ ? predecessor_->poll() : no_deadline;
-  // The core may have returned to the previous holder during a stall of this thread.
-  if (predecessor_) shard_.core_packets.drop_packets_before(context_.health.get_rerouted_packet_time());
-  // Or because this gateway's path has failed. The packets that it then forwards are the newer ones.
-  if (predecessor_ && context_.path.is_down()) shard_.core_packets.drop_packets_before(no_deadline);
-  if (context_.forwarder.has_unresumed_trunk(shard_.id) && context_.now < start_time_ + resumption_timeout) {
-    return std::min(deadline, start_time_ + resumption_timeout);
-  }
-  const bool awaits_probe = predecessor_ && !shard_.core_packets.empty() && !context_.health.has_path_after_stall();
-  if (predecessor_ && predecessor_->is_closed() && !awaits_probe) {
-    // The previous holder has failed with an unknown number of packets.
-    if (!predecessor_->is_forwarding_finished()) outages_.start_takeover_outage();
-    predecessor_.reset();
-  }
-  if (!has_queued_packets()) return no_deadline;
-  const bool is_behind = context_.core_lag > 0s || context_.forwarder.has_full_trunk();
-  const size_t release_count = is_behind ? min_release_count : max_release_count;
-  shard_.forwarded_packets.release_packets(release_count);
-  if (!shard_.forwarded_packets.empty()) return context_.now + 1us;
-  if (awaits_probe || (predecessor_ && !predecessor_->is_forwarding_finished())) return deadline;
-  // A successor may have older packets of the same flows, and an owner may not have read its takeover.
-  if (!may_forward_downstream() && !context_.is_stopping) {
-    shard_.core_packets.drop_packets_before(context_.now - max_unleased_packet_age);
-    return deadline;
-  }
-  shard_.core_packets.release_packets(release_count);
-  return shard_.core_packets.empty() ? no_deadline : context_.now + 1us;
+bool HolderRole::is_awaiting_resumption() const {
+  return context_.now < start_time_ + resumption_timeout && context_.forwarder.has_unresumed_trunk(shard_.id);
 }
 
-bool HolderRole::has_queued_packets() const {
-  return predecessor_ || !shard_.forwarded_packets.empty() || !shard_.core_packets.empty();
+TimePoint HolderRole::release_queued_packets() {
+  if (is_awaiting_resumption()) return start_time_ + resumption_timeout;
+  if (shard_.packets.empty()) return no_deadline;
+  // A successor may have older packets of the same flows, and an owner may not have read its takeover.
+  if (!may_forward_downstream() && !context_.is_stopping) {
+    shard_.packets.drop_packets_before(context_.now - FlowSequencer::max_packet_age);
+    return no_deadline;
+  }
+  const bool is_behind = context_.core_lag > 0s || context_.forwarder.has_full_trunk();
+  shard_.packets.release_packets(is_behind ? min_release_count : max_release_count);
+  return shard_.packets.empty() ? no_deadline : context_.now + 1us;
+}
+
+bool HolderRole::must_queue_packets() const {
+  return !shard_.packets.empty() || is_awaiting_resumption() || !may_forward_downstream();
 }
 
 void HolderRole::handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer) {
@@ -388,8 +352,8 @@ bool HolderRole::should_add_standby() const {
 }
 
 bool HolderRole::has_ready_successor() const {
-  return link_ && !link_->is_closed() && !predecessor_ && !context_.is_stopping && link_->get_grant().has_quorum &&
-         link_->get_grant().has_complete_replica;
+  return link_ && !link_->is_closed() && !is_awaiting_resumption() && !context_.is_stopping &&
+         link_->get_grant().has_quorum && link_->get_grant().has_complete_replica;
 }
 
 void HolderRole::compare_trunks() {
@@ -424,7 +388,7 @@ bool HolderRole::has_standby_with_better_path() const {
 
 bool HolderRole::prepare_planned_handover() {
   if (!has_ready_successor() || !has_working_standby() || link_->get_standby_id() != shard_.record.get_standby_id() ||
-      has_queued_packets() || shard_.record.is_committing() || !context_.store.has_quorum()) {
+      !shard_.packets.empty() || shard_.record.is_committing() || !context_.store.has_quorum()) {
     return false;
   }
   const standby::Grant& standby = link_->get_grant();
@@ -435,28 +399,13 @@ bool HolderRole::prepare_planned_handover() {
       !standby.is_held_down && standby.stable_path_quality >= context_.path.get_quality() &&
       context_.now - std::max(link_->get_responsive_time(), poor_standby_trunks_time_) >= return_delay &&
       directory.get_rank(shard_.id, link_->get_standby_id()) < directory.get_rank(shard_.id, shard_.get_self_id());
-  // Packets are being lost on a degraded path, so that handover does not wait for other shards.
-  if (!has_standby_with_better_path() &&
-      ((!context_.is_draining && !is_return_due) || context_.now < schedule_handover()))
-    return false;
+  if (!context_.is_draining && !is_return_due && !has_standby_with_better_path()) return false;
   if (context_.now - test_commit_time_ < max_test_commit_age) {
     return standby.record_revision >= static_cast<uint64_t>(shard_.record.get_revision());
   }
   test_commit_time_ = context_.now;
   shard_.record.commit_record(shard_.record.get_record());
   return false;
-}
-
-// The routed prefixes of many shards at once would keep the routers busy for longer than a previous holder forwards.
-// The threads interleave their handovers. Each is followed by the changes of the standbys' routes.
-TimePoint HolderRole::schedule_handover() {
-  if (handover_time_ > context_.now - timing::stall_timeout) return handover_time_;
-  const auto shard_count = static_cast<int64_t>(context_.directory.get_shards().size() /
-                                                std::max<size_t>(context_.directory.get_gateway_count(), 1));
-  const Duration interval = std::min(3 * shard_.estimate_rerouting_time(), max_drain_duration / (shard_count + 1));
-  handover_time_ = std::max(context_.next_handover_time, context_.now + context_.options.thread_index * interval);
-  context_.next_handover_time = handover_time_ + context_.options.thread_count * interval;
-  return handover_time_;
 }
 
 // After a failure the owners could not suspend in time, so their terms end.
@@ -474,7 +423,7 @@ bool HolderRole::expects_handover() const {
   const bool may_get_offer =
       context_.directory.get_gateway_count() > 1 &&
       context_.now - std::max(shard_.change_time, context_.drain_start_time) < standby_search_timeout;
-  return is_suspending() || predecessor_ || has_candidate || may_get_offer;
+  return is_suspending() || has_candidate || may_get_offer;
 }
 
 bool HolderRole::is_blocked_by_ledger() const {

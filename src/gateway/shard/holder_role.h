@@ -3,18 +3,15 @@
 #include <memory>
 
 #include "gateway/counters/outage_recorder.h"
-#include "gateway/shard/holder_link.h"
 #include "gateway/shard/standby_link.h"
-#include "ledger/scoped_watch.h"
 
 namespace stackbond {
 
 // This gateway serves the shard for one tenure. It keeps a standby, and decides when to hand the shard over to it.
 class HolderRole {
  public:
-  // Opens the shard at the forwarder. `predecessor` may still forward packets.
-  HolderRole(ShardState& shard, Incarnation tenure, std::unique_ptr<HolderLink> predecessor,
-             GatewayId previous_holder_id, bool has_outage);
+  // Opens the shard at the forwarder.
+  HolderRole(ShardState& shard, Incarnation tenure, GatewayId previous_holder_id, bool has_outage);
 
   void handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer);
   TimePoint poll();
@@ -23,14 +20,13 @@ class HolderRole {
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] TimePoint get_lease_deadline() const;
   [[nodiscard]] bool may_be_replaced() const;
-  [[nodiscard]] bool may_forward_downstream() const;
   // Returns whether no trunk and no standby reaches this holder, although it reaches servers and the ledger.
   [[nodiscard]] bool is_unreachable() const;
   [[nodiscard]] bool is_suspending() const { return is_suspending_; }
   // Returns whether the owners have suspended their trunks for a handover, or have had the time to.
   [[nodiscard]] bool is_suspended() const;
-  // Returns whether packets from the core must still wait behind queued ones.
-  [[nodiscard]] bool has_queued_packets() const;
+  // Returns whether downstream packets must wait in ShardState::packets.
+  [[nodiscard]] bool must_queue_packets() const;
   // Returns whether another gateway may still take the shard of this draining one.
   [[nodiscard]] bool expects_handover() const;
   // Returns whether a handover waits only for the standby's ledger quorum.
@@ -39,9 +35,10 @@ class HolderRole {
   std::unique_ptr<StandbyLink> take_link() { return std::move(link_); }
 
  private:
+  [[nodiscard]] bool may_forward_downstream() const;
+  [[nodiscard]] bool is_awaiting_resumption() const;
   TimePoint release_queued_packets();
   void update_lease();
-  void renew_own_grant();
   [[nodiscard]] TimePoint find_lease_start(const ledger::ShardRecord& record) const;
   void update_witnesses();
   // Returns whether this holder lets its lease expire, because it reaches no standby and a minority of the servers.
@@ -71,15 +68,12 @@ class HolderRole {
   const char* detect_failure();
   // Returns whether a planned handover should start now.
   bool prepare_planned_handover();
-  // Returns when a planned handover may start.
-  TimePoint schedule_handover();
   void start_handover(const char* reason, Duration suspension_timeout);
 
   ShardState& shard_;
   ShardContext& context_;
   Incarnation tenure_;
   TimePoint start_time_;
-  std::unique_ptr<HolderLink> predecessor_;
   OutageRecorder outages_;
   std::unique_ptr<StandbyLink> link_;
   // The latest grant of the gateway that `link_` leads or last led to.
@@ -87,13 +81,8 @@ class HolderRole {
   TimePoint standby_grant_time_ = distant_past;
   // It is no_deadline while this gateway is the only voter.
   TimePoint lease_start_ = distant_past;
-  // The lease of an only voter starts here.
-  TimePoint own_grant_time_ = start_time_;
   // A server reports that an only voter has been replaced.
   bool is_superseded_ = false;
-  TimePoint poll_time_ = start_time_;
-  std::optional<ScopedWatch> record_read_;
-  TimePoint record_read_deadline_ = distant_past;
   // What `lease_start_` was computed from: the votes, the standby's grant, the record and a proposal.
   std::tuple<uint64_t, TimePoint, Revision, bool> lease_inputs_;
   TimePoint next_witness_check_time_ = distant_past;
@@ -117,7 +106,6 @@ class HolderRole {
   TimePoint no_witness_time_ = distant_past;
   // The latest commit that only tested the ledger.
   TimePoint test_commit_time_ = distant_past;
-  TimePoint handover_time_ = distant_past;
   bool is_suspending_ = false;
 };
 

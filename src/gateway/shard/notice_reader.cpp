@@ -101,7 +101,6 @@ void NoticeReader::update_routes(BundleId bundle_id, const ledger::BundleRecord&
   const SubscriberRoutes previous = std::exchange(routes_[bundle_id], routes);
   if (previous != routes || !has_routes) has_route_change_ = true;
   if (!has_routes) routes_.erase(bundle_id);
-  routed_prefix_count_ = routed_prefix_count_ + routes.routed_prefixes.size() - previous.routed_prefixes.size();
   add_nested_prefixes(bundle_id, routes.routed_prefixes, previous.routed_prefixes);
   add_nested_prefixes(bundle_id, previous.routed_prefixes, routes.routed_prefixes);
 }

@@ -51,7 +51,6 @@ class NoticeReader {
   void append_subscriber_routes(bool is_preferred, std::vector<IpPrefix>& prefixes) const;
   // Returns whether those have changed since the previous call.
   bool take_route_change(TimePoint now);
-  [[nodiscard]] size_t get_routed_prefix_count() const { return routed_prefix_count_; }
   // Sets the notice and the notice_revision of `cached`, for a restore.
   void export_routed_prefixes(management::CachedRecord& cached) const;
 
@@ -101,7 +100,6 @@ class NoticeReader {
   // The latest notice of each bundle, for a restore.
   absl::btree_map<BundleId, std::string> notice_values_;
   std::multimap<BundleId, NestedPrefix> nested_prefixes_;
-  size_t routed_prefix_count_ = 0;
   bool has_route_change_ = false;
   ScopedWatch watch_;
 };

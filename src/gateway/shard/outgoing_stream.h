@@ -38,6 +38,8 @@ class OutgoingStream {
     stream_id_ = {};
   }
 
+  // Requires !is_closed().
+  [[nodiscard]] size_t get_backlog_size() const { return context_.streams.get_backlog_size(stream_id_); }
   [[nodiscard]] bool is_closed() const { return stream_id_ == StreamId{}; }
   // Returns whether received data has closed the connection, such as a message under an unknown group key.
   [[nodiscard]] bool has_invalid_data() const { return has_invalid_data_; }

@@ -14,16 +14,16 @@ constexpr Duration restart_delay = standby::takeover_delay + 3 * standby::heartb
 constexpr Duration handover_timeout = timing::commit_timeout + standby::lease_duration;
 // A successor that answers may alone lack the ledger. Its abort arrives within this time.
 constexpr Duration abort_timeout = standby::handover_commit_timeout + standby::response_timeout;
-// After a handover both gateways prefer themselves for this long, so that the core is never without a route. A router
-// may use both meanwhile, so it is well below the time for which the previous holder forwards.
-constexpr Duration announcement_overlap = 40ms;
+// A router that overrides the MED ranks the routes of a previous holder and its successor equally, until the previous
+// holder lowers its preference. Routers can loop briefly if that happens before the successor's routes have arrived.
+constexpr Duration retained_preference_duration = Gateway::shutdown_timeout / 2;
 // A new holder's probes need the standby's route until the core prefers this gateway.
 constexpr Duration standby_route_overlap = timing::stall_timeout;
 // How long a gateway that has left a shard still counts the packets for its routed prefixes. After an address
 // quarantine, which is longer, another shard may get an overlapping prefix.
 constexpr Duration prefix_retention_time = timing::resume_limit;
-// A packet that waits longer for a takeover or a handover to begin is dropped and counted.
-constexpr Duration max_packet_age = timing::stall_timeout;
+// A packet that waits longer for the holder's answer or for a takeover to begin is dropped and counted.
+constexpr Duration max_forwarding_wait = timing::stall_timeout;
 
 }  // namespace
 
@@ -33,16 +33,17 @@ Shard::Shard(ShardContext& context, ShardId shard_id, const ShardDirectory::Entr
 }
 
 TimePoint Shard::poll() {
+  state_.packets.set_read_time();
+  const TimePoint receiver_time = state_.peer_receiver.poll();
   follow_ledger();
   follow_votes();
   state_.counters.poll(is_serving());
+  if (!has_role<IdleRole>() && !has_role<StandbyRole>()) state_.confirmation.poll();
   if (state_.replicated_tenure != Incarnation{}) has_had_replica_ = true;
   const bool has_unread_notices = state_.notices && state_.notices->poll(context_.notice_budget);
   std::optional<TimePoint> deadline;
   while (!deadline) deadline = std::visit([this](auto& role) { return poll_role(role); }, role_);
-  if (has_role<IdleRole>() || has_role<StandbyRole>()) {
-    state_.core_packets.drop_packets_before(context_.now - max_packet_age);
-  }
+  const TimePoint forwarder_time = forward_to_holder();
   expire_routed_prefixes();
   if (get_announcement().preference == RoutePreference::none) unannounced_time_ = context_.now;
   // The routers may have lost this gateway's routes, and get them back one by one.
@@ -52,7 +53,22 @@ TimePoint Shard::poll() {
   update_diversion();
   update_probes();
   const TimePoint report_time = state_.position_reporter.send_positions(state_.record);
-  return has_unread_notices ? context_.now + 1us : std::min(*deadline, report_time);
+  return has_unread_notices ? context_.now + 1us : std::min({*deadline, receiver_time, forwarder_time, report_time});
+}
+
+TimePoint Shard::forward_to_holder() {
+  const bool is_follower = has_role<IdleRole>() || has_role<StandbyRole>();
+  const bool may_forward = is_follower && !is_named_holder() && !context_.is_stopping;
+  const TimePoint deadline = state_.peer_forwarder.poll(may_forward ? &state_.record : nullptr);
+  // After a handover the packets may have waited for the commit.
+  if (is_follower && !has_retained_preference()) state_.packets.drop_packets_before(context_.now - max_forwarding_wait);
+  if (!is_serving()) state_.packets.drop_packets_before(context_.now - FlowSequencer::max_packet_age);
+  if (is_serving() || !state_.peer_forwarder.is_active()) {
+    retained_routes_.reset();
+  } else if (has_role<StandbyRole>() && select_role_announcement().preference == RoutePreference::backup) {
+    if (!has_retained_preference()) retained_routes_ = {state_.record.get_record().takeover_number(), distant_past};
+  }
+  return deadline;
 }
 
 void Shard::follow_ledger() {
@@ -88,7 +104,7 @@ void Shard::end_served_tenure() {
     state_.min_offer_time = context_.now + standby::lease_duration;
   context_.forwarder.close_shard(state_.id);
   state_.position_reporter.collect_positions(tenure);
-  state_.core_packets.drop_packets_before(no_deadline);
+  state_.packets.drop_packets_before(no_deadline);
   state_.counters.handle_replacement();
 }
 
@@ -103,7 +119,7 @@ void Shard::request_lease() {
 }
 
 void Shard::expire_routed_prefixes() {
-  if (context_.now < prefix_expiry_time_) return;
+  if (context_.now < prefix_expiry_time_ || state_.peer_forwarder.is_active()) return;
   prefix_expiry_time_ = no_deadline;
   if (state_.notices) return;
   EpochFence& fence = state_.replicator.get_fence();
@@ -113,7 +129,7 @@ void Shard::expire_routed_prefixes() {
 void Shard::check_sources() {
   PathMonitor& path = context_.path;
   if (path.has_unproven_sources(state_.id)) return;
-  path.probe_sources(state_.id, list_prefixes(get_announcement().preference));
+  path.probe_sources(state_.id, list_prefixes(get_announcement()));
 }
 
 TimePoint Shard::plan_offer() const {
@@ -130,7 +146,7 @@ TimePoint Shard::plan_acquisition() const {
   const ShardRecordCopy& record = state_.record;
   const bool can_be_taken_over = record.get_record().is_takeover_allowed() && record.get_standby_id() != GatewayId{};
   if (is_named_holder()) return context_.now + (can_be_taken_over ? restart_delay : 0s);
-  // An operator removes only a gateway that has stopped.
+  // Without enough votes, only the removal of the holder and the standby lets another gateway acquire the shard.
   if (!directory.is_registered(state_.get_self_id()) || directory.is_registered(record.get_holder_id()) ||
       (can_be_taken_over && directory.is_registered(record.get_standby_id()))) {
     return no_deadline;
@@ -162,10 +178,9 @@ std::nullopt_t Shard::set_role(Arguments... arguments) {
 }
 
 // The fence keeps its bundles, so that packets can still be counted and a later replica costs no table updates.
-std::nullopt_t Shard::become_idle() {
+std::nullopt_t Shard::become_idle(bool keeps_packets) {
   context_.forwarder.close_shard(state_.id);
-  state_.forwarded_packets.drop_packets_before(no_deadline);
-  state_.core_packets.drop_packets_before(no_deadline);
+  if (!keeps_packets) state_.packets.drop_packets_before(no_deadline);
   if (state_.notices) prefix_expiry_time_ = context_.now + prefix_retention_time;
   state_.notices.reset();
   // A standby's takeover goes before this gateway acquires its own shard again.
@@ -178,7 +193,15 @@ std::nullopt_t Shard::resume_tenure() {
   state_.counters.start_tenure(/*is_exact=*/true);
   // A draining holder waits for the standby's next offer.
   state_.change_time = context_.now;
-  return set_role<HolderRole>(served_tenure_, nullptr, state_.get_self_id(), /*has_outage=*/false);
+  return set_role<HolderRole>(served_tenure_, state_.get_self_id(), /*has_outage=*/false);
+}
+
+std::nullopt_t Shard::finish_handover() {
+  const bool has_full_path = context_.path.get_quality() == PathQuality::full;
+  retained_routes_ = {served_takeover_number_, context_.now + (has_full_path ? retained_preference_duration : 0s),
+                      list_prefixes({RoutePreference::preferred})};
+  state_.peer_forwarder.record_input();
+  return become_idle(/*keeps_packets=*/true);
 }
 
 std::optional<TimePoint> Shard::poll_role(IdleRole& /*role*/) {
@@ -189,7 +212,7 @@ std::optional<TimePoint> Shard::poll_role(IdleRole& /*role*/) {
 }
 
 std::optional<TimePoint> Shard::poll_role(StandbyRole& role) {
-  if (role.is_obsolete()) return become_idle();
+  if (role.is_obsolete()) return become_idle(/*keeps_packets=*/true);
   if (role.is_handed_over()) return set_role<AcquiringRole>(role.take_link());
   const TimePoint deadline = role.poll();
   if (role.is_takeover_due() || is_acquisition_due()) return set_role<AcquiringRole>(nullptr);
@@ -206,7 +229,7 @@ std::optional<TimePoint> Shard::poll_role(AcquiringRole& role) {
   state_.counters.start_tenure(role.has_exact_state());
   served_takeover_number_ = state_.record.get_record().takeover_number();
   const bool has_outage = role.has_outage();
-  set_role<HolderRole>(role.get_tenure(), role.take_predecessor(), role.get_previous_holder_id(), has_outage);
+  set_role<HolderRole>(role.get_tenure(), role.get_previous_holder_id(), has_outage);
   if (unannounced_time_ > context_.now - timing::resume_limit) check_sources();
   return std::nullopt;
 }
@@ -226,33 +249,30 @@ std::optional<TimePoint> Shard::poll_role(HolderRole& role) {
   std::unique_ptr<StandbyLink> link = role.take_link();
   if (!link) return become_idle();
   link->hand_over();
-  return set_role<ForwardingRole>(std::move(link), context_.now, lease_deadline);
+  return set_role<HandoverRole>(std::move(link), context_.now, lease_deadline);
 }
 
-std::optional<TimePoint> Shard::poll_role(ForwardingRole& role) {
-  if (is_named_holder()) {
-    role.link->restart_idle_timeout();
-    state_.last_grant_time = context_.now;
-  } else {
-    role.commit_time = std::min(role.commit_time, context_.now);
+std::optional<TimePoint> Shard::poll_role(HandoverRole& role) {
+  if (!is_named_holder()) {
+    role.link->close();
+    const bool is_handed_over = state_.record.get_record().source() == ledger::ShardRecord::HANDOVER;
+    return is_handed_over ? finish_handover() : become_idle();
   }
+  state_.last_grant_time = context_.now;
   const TimePoint deadline = role.link->poll();
   const TimePoint wait_start = std::max(role.start_time, context_.health.get_last_no_quorum_time());
   const Duration timeout = role.link->expects_abort() ? abort_timeout : handover_timeout;
-  if (is_named_holder() && context_.now >= wait_start + timeout) role.link->close();
-  if (state_.holder_silence_time <= context_.now - standby::response_timeout) role.link->close();
-  if (role.link->is_closed()) {
-    const bool may_resume = role.link->is_aborted() && served_tenure_ == state_.record.get_tenure();
-    return may_resume ? resume_tenure() : become_idle();
-  }
-  if (role.commit_time == no_deadline) return deadline;
-  const TimePoint overlap_end = role.commit_time + announcement_overlap;
-  return context_.now < overlap_end ? std::min(deadline, overlap_end) : deadline;
+  if (context_.now >= wait_start + timeout) role.link->close();
+  if (!role.link->is_closed()) return deadline;
+  const bool may_resume = role.link->is_aborted() && served_tenure_ == state_.record.get_tenure();
+  return may_resume ? resume_tenure() : become_idle();
 }
 
 void Shard::update_diversion() {
   const auto* holder = std::get_if<HolderRole>(&role_);
-  const bool should_divert = holder == nullptr || holder->has_queued_packets() || !holder->may_forward_downstream();
+  const bool must_queue = holder == nullptr || holder->must_queue_packets();
+  state_.packets.set_bypassed(!must_queue);
+  const bool should_divert = must_queue || state_.peer_receiver.is_tracking();
   if (std::exchange(is_diverting_, should_divert) == should_divert) return;
   const auto divert = [this](BundleId bundle_id, ByteView packet) { divert_packet(bundle_id, packet); };
   context_.forwarder.divert_packets(state_.id, should_divert ? Forwarder::PacketHandler(divert) : nullptr);
@@ -261,10 +281,8 @@ void Shard::update_diversion() {
 void Shard::divert_packet(BundleId bundle_id, ByteView packet) {
   // A stopping gateway's accounts must stop changing.
   if (context_.is_stopping) return;
-  if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) {
-    return forwarding->link->forward_packet(bundle_id, packet);
-  }
-  state_.core_packets.add_packet(bundle_id, packet);
+  if (!is_serving()) state_.peer_forwarder.record_input();
+  state_.peer_receiver.add_core_packet({bundle_id, packet, context_.core_watermark});
 }
 
 void Shard::prepare_claim(BundleId bundle_id) { state_.notices->deliver_stored_notice(bundle_id); }
@@ -286,22 +304,34 @@ bool Shard::handle_position_report(SecureStream& stream, const standby::Position
 StandbyLink* Shard::find_standby_link(StreamId stream_id) const {
   StandbyLink* link = nullptr;
   if (const auto* holder = std::get_if<HolderRole>(&role_)) link = holder->find_link();
-  if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) link = forwarding->link.get();
+  if (const auto* handover = std::get_if<HandoverRole>(&role_)) link = handover->link.get();
   return link != nullptr && link->get_stream_id() == stream_id ? link : nullptr;
 }
 
-bool Shard::handle_standby_message(StreamId stream_id, ByteView message) {
+bool Shard::handle_forwarding_start(StreamId stream_id, SecureStream& stream, const standby::ForwardingStart& start) {
+  const auto* acquiring = std::get_if<AcquiringRole>(&role_);
+  const bool is_acquiring = acquiring != nullptr && acquiring->get_tenure() == start.tenure && !acquiring->is_aborted();
+  if (context_.is_stopping || !(is_acquiring || (is_serving() && served_tenure_ == start.tenure))) return false;
+  state_.peer_receiver.add_connection(stream_id, stream, start);
+  update_diversion();
+  return true;
+}
+
+bool Shard::handle_gateway_message(StreamId stream_id, SecureStream& stream, ByteView message) {
+  if (state_.peer_receiver.has_connection(stream_id))
+    return state_.peer_receiver.handle_message(stream_id, stream, message);
   StandbyLink* const link = find_standby_link(stream_id);
   return link != nullptr && link->handle_message(message);
 }
 
 void Shard::handle_stream_closed(StreamId stream_id) {
   if (StandbyLink* const link = find_standby_link(stream_id)) link->handle_stream_closed();
+  state_.peer_receiver.handle_stream_closed(stream_id);
 }
 
 std::string_view Shard::get_role_name() const {
   constexpr std::array<std::string_view, std::variant_size_v<ShardRole>> names{"idle", "standby", "acquiring", "holder",
-                                                                               "forwarding"};
+                                                                               "handover"};
   return names[role_.index()];
 }
 
@@ -310,19 +340,23 @@ bool Shard::has_current_fence() const {
 }
 
 Shard::Announcement Shard::get_announcement() const {
-  Announcement announcement = select_preference();
-  announcement.takeover_number =
-      has_role<ForwardingRole>() ? served_takeover_number_ : state_.record.get_record().takeover_number();
-  return announcement;
+  Announcement announcement = select_role_announcement();
+  announcement.takeover_number = state_.record.get_record().takeover_number();
+  if (!retained_routes_ || announcement.preference == RoutePreference::preferred) return announcement;
+  const bool is_preferred = has_retained_preference();
+  if (!is_preferred && announcement.preference == RoutePreference::backup) return announcement;
+  return {is_preferred ? RoutePreference::preferred : RoutePreference::backup, announcement.has_standby_probe_route,
+          retained_routes_->takeover_number, /*is_retained=*/true};
 }
 
 // A gateway that may have been replaced without knowing it leaves the preference to its successor.
-Shard::Announcement Shard::select_preference() const {
+Shard::Announcement Shard::select_role_announcement() const {
   using enum RoutePreference;
   const TimePoint now = context_.now;
   if (const auto* holder = std::get_if<HolderRole>(&role_)) {
     return {holder->may_be_replaced() ? backup : preferred, now < holder->get_start_time() + standby_route_overlap};
   }
+  if (is_awaiting_route_proof()) return {backup, true};
   // A withdrawal during the load could reach a router after the source probes, and it would drop upstream packets.
   if (state_.replicated_tenure == Incarnation{} && has_had_replica_ && has_role<AcquiringRole>()) return {backup, true};
   // The routes of a replaced standby would compete with those of the next one.
@@ -332,32 +366,32 @@ Shard::Announcement Shard::select_preference() const {
   if (const auto* acquiring = std::get_if<AcquiringRole>(&role_)) {
     return {acquiring->has_exclusive_downstream() ? preferred : backup, true};
   }
-  if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) {
-    if (forwarding->commit_time <= now - announcement_overlap) return {backup};
-    return {now < forwarding->lease_deadline ? preferred : backup};
-  }
+  if (const auto* handover = std::get_if<HandoverRole>(&role_))
+    return {now < handover->lease_deadline ? preferred : backup};
   if (!has_role<StandbyRole>() || !is_standby) return {};
   return {backup, true};
 }
 
 void Shard::append_routes(GatewayRoutes& routes) const {
-  const auto [preference, has_standby_probe_route, takeover_number] = get_announcement();
-  if (has_standby_probe_route) {
+  const Announcement announcement = get_announcement();
+  if (announcement.has_standby_probe_route) {
     for (const IpPrefix& prefix : list_standby_probe_prefixes(state_.placement.blocks))
-      routes.backup.push_back({prefix, takeover_number});
+      routes.backup.push_back({prefix, state_.record.get_record().takeover_number()});
   }
-  std::vector<RankedRoute>& output = preference == RoutePreference::preferred ? routes.preferred : routes.backup;
-  for (const IpPrefix& prefix : list_prefixes(preference)) output.push_back({prefix, takeover_number});
+  auto& output = announcement.preference == RoutePreference::preferred ? routes.preferred : routes.backup;
+  for (const IpPrefix& prefix : list_prefixes(announcement)) output.push_back({prefix, announcement.takeover_number});
 }
 
-std::vector<IpPrefix> Shard::list_prefixes(RoutePreference preference) const {
+std::vector<IpPrefix> Shard::list_prefixes(const Announcement& announcement) const {
+  const bool is_preferred = announcement.preference == RoutePreference::preferred;
+  if (announcement.is_retained && is_preferred) return retained_routes_->prefixes;
   std::vector<IpPrefix> prefixes;
-  if (preference == RoutePreference::none) return prefixes;
+  if (announcement.preference == RoutePreference::none) return prefixes;
   for (const PoolBlock& block : state_.placement.blocks) {
     prefixes.push_back(block.ipv4_prefix);
     if (block.ipv6_prefix) prefixes.push_back(*block.ipv6_prefix);
   }
-  if (state_.notices) state_.notices->append_subscriber_routes(preference == RoutePreference::preferred, prefixes);
+  if (state_.notices && !announcement.is_retained) state_.notices->append_subscriber_routes(is_preferred, prefixes);
   return prefixes;
 }
 
@@ -369,20 +403,27 @@ void Shard::update_probes() {
 // The core turns to the standby before its takeover, so the probes start at the first sign of the holder's failure.
 BlockProbing Shard::select_block_probing() const {
   if (is_serving()) return BlockProbing::held;
-  if (get_announcement().preference == RoutePreference::none) return BlockProbing::none;
+  if (is_awaiting_route_proof()) return BlockProbing::watched;
+  // Without the bundles' addresses this gateway cannot count packets, so the outage must last.
+  if (state_.replicated_tenure == Incarnation{} || get_announcement().preference == RoutePreference::none)
+    return BlockProbing::none;
   const TimePoint recent_time = context_.now - 2 * standby::heartbeat_interval;
-  const bool is_holder_suspected =
-      state_.last_grant_time < recent_time || state_.core_packets.get_last_arrival_time() > recent_time;
+  const bool is_holder_suspected = state_.last_grant_time < recent_time || state_.peer_forwarder.is_active();
   const bool is_successor = has_role<AcquiringRole>() || (has_role<StandbyRole>() && is_holder_suspected);
   return is_successor ? BlockProbing::watched : BlockProbing::none;
 }
 
 void Shard::forward_probe(const ForeignProbe& probe) {
-  if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) forwarding->link->forward_probe(probe);
+  if (!is_serving()) state_.peer_forwarder.forward_probe(probe);
+}
+
+bool Shard::is_awaiting_route_proof() const {
+  const auto* acquiring = std::get_if<AcquiringRole>(&role_);
+  return acquiring != nullptr && acquiring->is_awaiting_route_proof();
 }
 
 bool Shard::is_ready() const {
-  if (is_serving() || has_role<ForwardingRole>()) return true;
+  if (is_serving() || has_role<HandoverRole>()) return true;
   return state_.record.get_revision() != 0 ? !is_named_holder() : context_.is_draining;
 }
 
@@ -406,10 +447,20 @@ bool Shard::is_drained() const {
 bool Shard::is_blocked_by_ledger() const {
   if (const auto* holder = std::get_if<HolderRole>(&role_)) return holder->is_blocked_by_ledger();
   if (const auto* standby = std::get_if<StandbyRole>(&role_)) return standby->is_required();
-  return has_role<ForwardingRole>() && !context_.store.has_quorum();
+  return has_role<HandoverRole>() && !context_.store.has_quorum();
 }
 
 void Shard::add_status(management::GatewayStatus& status) const {
+  if (is_awaiting_route_proof()) {
+    status.set_unproven_shard_count(status.unproven_shard_count() + 1);
+    for (uint32_t index = 0; index < context_.core_port.get_router_count(); ++index) {
+      if (context_.path.get_route_returns(state_.id, index).start_time == no_deadline &&
+          std::ranges::count(status.unproven_router_indexes(), index) == 0) {
+        status.add_unproven_router_indexes(index);
+      }
+    }
+  }
+  if (is_forwarding()) status.set_forwarded_shard_count(status.forwarded_shard_count() + 1);
   if (!is_serving()) return;
   const GatewayId standby_id = state_.record.get_standby_id();
   const ShardDirectory& directory = context_.directory;

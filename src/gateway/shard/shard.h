@@ -8,27 +8,25 @@
 
 namespace stackbond {
 
-// This gateway has no part in the shard.
+// This gateway has no part in the shard, except that it forwards what the core sends here.
 struct IdleRole {};
 
-// This gateway has handed the shard over, and the core may still send its packets here.
-struct ForwardingRole {
+// This gateway has handed the shard over, and queues its packets until the successor has committed or aborted.
+struct HandoverRole {
   std::unique_ptr<StandbyLink> link;
   TimePoint start_time;
   // Another gateway may take over from then on, if the handover has not reached it.
   TimePoint lease_deadline;
-  // When this gateway read its successor's commit.
-  TimePoint commit_time = no_deadline;
 };
 
 //   Idle        -> Standby     the placement asks for an offer, the record names this gateway, or the holder is silent
 //   Idle        -> Acquiring   the shard has no holder, or this gateway's earlier process held it
 //   Standby     -> Acquiring   a handover, or the holder's silence
 //   Acquiring   -> Holder      the commit has applied, the earlier leases have ended and the fence is current
-//   Holder      -> Forwarding  a handover
-//   Forwarding  -> Holder      the successor has aborted the handover
+//   Holder      -> Handover    a drain, the placement or a fault
+//   Handover    -> Holder      the successor has aborted the handover
 //   any other   -> Idle        the record names another tenure, or the role's work is done
-using ShardRole = std::variant<IdleRole, StandbyRole, AcquiringRole, HolderRole, ForwardingRole>;
+using ShardRole = std::variant<IdleRole, StandbyRole, AcquiringRole, HolderRole, HandoverRole>;
 
 // One gateway's part in one shard. The shard's ledger record names the holder and the standby. A *tenure* is one period
 // as the holder, named by a random number in that record.
@@ -44,6 +42,8 @@ class Shard {
     RoutePreference preference = RoutePreference::none;
     bool has_standby_probe_route = false;
     uint32_t takeover_number = 0;
+    // The routes are those of an earlier role.
+    bool is_retained = false;
 
     friend bool operator==(const Announcement&, const Announcement&) = default;
   };
@@ -54,9 +54,10 @@ class Shard {
   Shard& operator=(const Shard&) = delete;
 
   void handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer);
-  // These two return false if the stream should be closed.
+  // These three return false if the stream should be closed.
   bool handle_position_report(SecureStream& stream, const standby::PositionReport& report);
-  bool handle_standby_message(StreamId stream_id, ByteView message);
+  bool handle_forwarding_start(StreamId stream_id, SecureStream& stream, const standby::ForwardingStart& start);
+  bool handle_gateway_message(StreamId stream_id, SecureStream& stream, ByteView message);
   void handle_stream_closed(StreamId stream_id);
   void forward_probe(const ForeignProbe& probe);
   void prepare_claim(BundleId bundle_id);
@@ -88,11 +89,22 @@ class Shard {
   [[nodiscard]] bool is_drained() const;
   // Returns whether the shard's traffic depends on this process until the other gateway has a ledger quorum.
   [[nodiscard]] bool is_blocked_by_ledger() const;
+  // Return whether the core sends another holder's packets or probes here, and whether there are packets among them.
+  [[nodiscard]] bool is_forwarding() const { return !is_serving() && state_.peer_forwarder.is_required(); }
+  [[nodiscard]] bool is_forwarding_packets() const { return state_.peer_forwarder.is_forwarding_packets(); }
   // Returns whether this gateway's counts would survive it, or nobody can take them.
   [[nodiscard]] bool is_saved() const { return state_.counters.is_saved(is_serving()); }
   void add_status(management::GatewayStatus& status) const;
 
  private:
+  // A router may lack the holder's routes for any time, so those of an earlier role stay while the core uses them.
+  struct RetainedRoutes {
+    uint32_t takeover_number = 0;
+    TimePoint preference_deadline;
+    // As of the handover. Only the shard's blocks stay after `preference_deadline`.
+    std::vector<IpPrefix> prefixes;
+  };
+
   template <typename Role>
   [[nodiscard]] bool has_role() const {
     return std::holds_alternative<Role>(role_);
@@ -112,14 +124,21 @@ class Shard {
   std::optional<TimePoint> poll_role(StandbyRole& role);
   std::optional<TimePoint> poll_role(AcquiringRole& role);
   std::optional<TimePoint> poll_role(HolderRole& role);
-  std::optional<TimePoint> poll_role(ForwardingRole& role);
+  std::optional<TimePoint> poll_role(HandoverRole& role);
   template <typename Role, typename... Arguments>
   std::nullopt_t set_role(Arguments... arguments);
-  std::nullopt_t become_idle();
+  // Another holder may have delivered later packets than those that have waited for a tenure of this gateway.
+  std::nullopt_t become_idle(bool keeps_packets = false);
   std::nullopt_t resume_tenure();
+  std::nullopt_t finish_handover();
+  TimePoint forward_to_holder();
 
-  [[nodiscard]] Announcement select_preference() const;
-  [[nodiscard]] std::vector<IpPrefix> list_prefixes(RoutePreference preference) const;
+  [[nodiscard]] bool has_retained_preference() const {
+    return retained_routes_ && context_.now < retained_routes_->preference_deadline;
+  }
+  [[nodiscard]] Announcement select_role_announcement() const;
+  [[nodiscard]] std::vector<IpPrefix> list_prefixes(const Announcement& announcement) const;
+  [[nodiscard]] bool is_awaiting_route_proof() const;
   [[nodiscard]] BlockProbing select_block_probing() const;
   void update_probes();
   void update_diversion();
@@ -137,6 +156,7 @@ class Shard {
   Incarnation served_tenure_{};
   Incarnation served_first_tenure_{};
   uint32_t served_takeover_number_ = 0;
+  std::optional<RetainedRoutes> retained_routes_;
   // The latest poll in which this gateway did not announce the shard.
   TimePoint unannounced_time_ = distant_past;
   TimePoint prefix_expiry_time_ = no_deadline;

@@ -5,6 +5,7 @@
 #include "gateway/forwarding/forwarder.h"
 #include "gateway/gateway.h"
 #include "gateway/path/service_health.h"
+#include "gateway/peer/packet_queue.h"
 #include "gateway/shard/shard_directory.h"
 #include "gateway/shard/witness_links.h"
 #include "wire/stream_acceptor.h"
@@ -29,18 +30,17 @@ struct ShardContext {
   WitnessLinks witnesses{*this};
   // How many more notices the shards may handle in this poll.
   size_t notice_budget = 0;
-  // In all PacketQueue objects.
-  size_t queued_bytes = 0;
+  PeerMemoryUse peer_memory;
   bool is_draining = false;
   TimePoint drain_start_time = distant_past;
-  // The earliest start of the thread's next planned handover.
-  TimePoint next_handover_time = distant_past;
   // The thread carries no more packets, and saves its accounts before it ends.
   bool is_stopping = false;
   // The first poll after the latest packet from the core, or no_deadline until that poll.
   TimePoint last_core_packet_time = distant_past;
   // The age of the oldest downstream packet that the thread has not read.
   Duration core_lag{};
+  // The thread has read every downstream packet that reached its core port before this time.
+  TimePoint core_watermark = distant_past;
   // The time of the current input or poll.
   TimePoint now = distant_past;
 };

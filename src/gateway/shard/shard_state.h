@@ -1,11 +1,12 @@
 #pragma once
 
-#include "gateway/counters/shard_counters.h"
-#include "gateway/forwarding/packet_queue.h"
+#include "gateway/counters/account_store.h"
+#include "gateway/peer/peer_forwarder.h"
 #include "gateway/shard/address_quarantine.h"
 #include "gateway/shard/notice_reader.h"
 #include "gateway/shard/position_reporter.h"
 #include "gateway/shard/shard_lease.h"
+#include "gateway/shard/tenure_confirmation.h"
 
 namespace stackbond {
 
@@ -53,12 +54,6 @@ struct ShardState {
   [[nodiscard]] WitnessLinks::Vote get_vote(ServerId server_id) const {
     return context.witnesses.get_vote(server_id, id, record.get_tenure());
   }
-  // Returns how much longer than for a single route the core may take to follow a handover.
-  [[nodiscard]] Duration estimate_rerouting_time() const {
-    constexpr Duration time_per_prefix = 100us;
-    const auto count = static_cast<int64_t>(notices ? notices->get_routed_prefix_count() : 0);
-    return std::min<Duration>(count * time_per_prefix, standby::response_timeout);
-  }
   void start_reading_notices() {
     if (!notices) notices.emplace(context.store, id, placement.blocks);
   }
@@ -68,6 +63,7 @@ struct ShardState {
   const ShardDirectory::Entry& placement;
   Replicator& replicator = context.forwarder.get_replicator(id);
   ShardRecordCopy record{context.store, id};
+  TenureConfirmation confirmation{context, id, record};
   // When the record or the placement last changed.
   TimePoint change_time = context.now;
   // From when the placement and the record let this gateway offer to be the standby, and acquire the shard without
@@ -94,9 +90,10 @@ struct ShardState {
   ShardCounters counters{context, id, record};
   PositionReporter position_reporter{context, id};
   AddressQuarantine quarantine{context.store};
-  // The packets that the previous holder has forwarded are older than those that the core has sent here.
-  PacketQueue forwarded_packets{context, counters};
-  PacketQueue core_packets{context, counters};
+  // A diverted packet passes through `peer_receiver` to `packets`, and from there to its owner or to `peer_forwarder`.
+  DownstreamQueue packets{context, counters};
+  PeerReceiver peer_receiver{context, id, counters, packets};
+  PeerForwarder peer_forwarder{context, id, counters, packets, peer_receiver};
 };
 
 }  // namespace stackbond

@@ -7,16 +7,8 @@ namespace {
 
 constexpr Duration max_trunk_silence = 5 * timing::heartbeat_interval / 2;
 constexpr size_t max_replication_backlog_size = size_t{4} << 20;
-constexpr size_t max_forwarding_backlog_size = size_t{64} << 20;
-// Forwarding ends after this much silence from the core, before and after the standby has seen the route change.
-constexpr Duration idle_forwarding_timeout = 2s;
-constexpr Duration route_convergence_timeout = 50ms;
-// The standby holds its own packets meanwhile, so forwarding ends this long after the route change at the latest.
-constexpr Duration max_route_convergence_time = 120ms;
-// It also waits up to this long for packets that had reached this host by then.
-constexpr Duration max_forwarding_lag = standby::lease_duration / 2;
-// Forwarding lasts as long as a ledger outage. The standby answers each keepalive, so neither side times out.
-constexpr Duration forwarding_keepalive_interval = 1s;
+// A handover lasts as long as a ledger outage. The standby answers each keepalive, so neither side times out.
+constexpr Duration handover_keepalive_interval = 1s;
 
 }  // namespace
 
@@ -43,16 +35,11 @@ void StandbyLink::handle_record(const standby::Grant& grant) {
   lease_start_ = std::min(TimePoint(Duration(grant.send_time)), context_.now);
 }
 
-void StandbyLink::handle_record(const standby::RouteChanged& /*record*/) {
-  route_change_time_ = last_activity_time_ = context_.now;
+void StandbyLink::handle_record(const standby::HandoverCommitted& commit) {
+  if (!is_handed_over_) return;
+  shard_.record.apply_entry({make_shard_key(shard_.id), std::string(commit.record.begin(), commit.record.end()),
+                             static_cast<Revision>(commit.revision)});
 }
-
-void StandbyLink::handle_record(const standby::ForwardingFinished& /*record*/) {
-  if (phase_ != Phase::finishing || is_aborted_) return;
-  phase_ = Phase::finished;
-}
-
-void StandbyLink::handle_stream_closed() { stream_ = nullptr; }
 
 void StandbyLink::close() {
   if (is_closed()) return;
@@ -61,9 +48,9 @@ void StandbyLink::close() {
 }
 
 TimePoint StandbyLink::poll() {
-  if (phase_ == Phase::finished || is_aborted_) close();
-  if (is_closed() || phase_ == Phase::finishing) return no_deadline;
-  const TimePoint deadline = phase_ == Phase::replicating ? poll_replication() : poll_forwarding();
+  if (is_aborted_) close();
+  if (is_closed()) return no_deadline;
+  const TimePoint deadline = is_handed_over_ ? send_keepalive() : poll_replication();
   writer_.flush(*stream_);
   return deadline;
 }
@@ -95,63 +82,31 @@ void StandbyLink::send_bundles(size_t max_count) {
 
 void StandbyLink::hand_over() {
   standby::Handover handover = context_.forwarder.finish_suspension(shard_.id);
-  const TimePoint probe_time = context_.forwarder.get_last_probe_return_time();
-  was_path_down_ = context_.path.is_down();
-  if (was_path_down_ && probe_time != distant_past) {
+  const TimePoint probe_time = context_.path.get_last_return_time();
+  if (context_.path.is_down() && probe_time != distant_past) {
     handover.core_silence_duration = (context_.now - std::max(probe_time, context_.last_core_packet_time)).count();
   }
   handover.accounted_age = standby::encode_age(shard_.accounted_time, context_.now);
   send_bundles(SIZE_MAX);
   writer_.append_record(handover, *stream_);
-  phase_ = Phase::forwarding;
-  context_.forwarder.detach_shard(shard_.id,
-                                  [this](BundleId bundle_id, ByteView packet) { forward_packet(bundle_id, packet); });
-  next_heartbeat_time_ = context_.now + forwarding_keepalive_interval;
-  last_activity_time_ = context_.now;
+  is_handed_over_ = true;
+  next_heartbeat_time_ = context_.now + handover_keepalive_interval;
+  // The trunks' packets are older than those that wait already. Their hop count tells the successor that they do not
+  // show the core's current route.
+  DownstreamQueue& packets = shard_.packets;
+  const size_t waiting_count = packets.size();
+  packets.set_bypassed(false);
+  context_.forwarder.detach_shard(shard_.id, [&](BundleId bundle_id, ByteView bytes) {
+    packets.accept_packet(
+        {bundle_id, bytes, context_.core_watermark, context_.now, /*is_stale=*/false, /*hop_count=*/1});
+  });
+  packets.take_packets(waiting_count, [&](const TimedPacket& packet) { packets.accept_packet(packet); });
 }
 
-void StandbyLink::forward_packet(BundleId bundle_id, ByteView packet) {
-  has_forwarded_packet_ = true;
-  if (is_closed() || phase_ != Phase::forwarding || packet.size() > max_packet_size ||
-      context_.streams.get_backlog_size(stream_id_) > max_forwarding_backlog_size) {
-    return shard_.counters.count_dropped_packet(bundle_id);
-  }
-  ++context_.counters[GatewayCounter::forwarded_packets];
-  writer_.append_record(standby::ForwardedPacket{bundle_id, shard_.counters.count_passed_packet(bundle_id), packet},
-                        *stream_);
-}
-
-void StandbyLink::forward_probe(const ForeignProbe& probe) {
-  if (is_closed() || phase_ != Phase::forwarding) return;
-  writer_.append_record(standby::ForwardedProbe{probe.token, probe.number}, *stream_);
-}
-
-void StandbyLink::restart_idle_timeout() {
-  if (route_change_time_ == no_deadline) last_activity_time_ = context_.now;
-}
-
-TimePoint StandbyLink::poll_forwarding() {
-  if (context_.now >= next_heartbeat_time_) {
-    stream_->send_message({});
-    next_heartbeat_time_ = context_.now + forwarding_keepalive_interval;
-  }
-  if (std::exchange(has_forwarded_packet_, false)) last_activity_time_ = context_.now;
-  const TimePoint deadline =
-      route_change_time_ == no_deadline
-          ? last_activity_time_ + idle_forwarding_timeout
-          : std::min(last_activity_time_ + route_convergence_timeout, route_change_time_ + max_route_convergence_time) +
-                shard_.estimate_rerouting_time();
-  const TimePoint end_time = deadline + std::min(context_.core_lag, max_forwarding_lag);
-  if (context_.now < end_time) return std::min(end_time, next_heartbeat_time_);
-  // Only the probes of the thread's other shards test the link meanwhile.
-  if (!was_path_down_ && (context_.path.has_interruption_since(shard_.accounted_time) ||
-                          context_.core_port.read_carrier_loss_time() > shard_.accounted_time)) {
-    writer_.append_record(standby::Refusal{}, *stream_);
-  } else {
-    writer_.append_record(standby::ForwardingFinished{}, *stream_);
-  }
-  phase_ = Phase::finishing;
-  return no_deadline;
+TimePoint StandbyLink::send_keepalive() {
+  if (context_.now < next_heartbeat_time_) return next_heartbeat_time_;
+  stream_->send_message({});
+  return next_heartbeat_time_ = context_.now + handover_keepalive_interval;
 }
 
 }  // namespace stackbond

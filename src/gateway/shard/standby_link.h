@@ -5,7 +5,7 @@
 namespace stackbond {
 
 // The holder's end of the connection to a shard's standby. It replicates the fence and renews the lease. After
-// hand_over() it forwards the downstream packets that still arrive.
+// hand_over() it receives the result of the standby's commit.
 class StandbyLink {
  public:
   // `stream` stays valid until handle_stream_closed().
@@ -13,22 +13,18 @@ class StandbyLink {
 
   // Returns false if `message` is malformed.
   bool handle_message(ByteView message);
-  void handle_stream_closed();
+  void handle_stream_closed() { stream_ = nullptr; }
   // Must not be called while a message of this connection is being handled.
   void close();
   TimePoint poll();
 
-  // Sends the shard's last state and its queued packets, and closes the shard at the forwarder.
+  // Sends the shard's last state, moves its queued packets to ShardState::packets, and closes it at the forwarder.
   void hand_over();
-  void forward_packet(BundleId bundle_id, ByteView packet);
-  void forward_probe(const ForeignProbe& probe);
-  // Call this until the standby's commit is known, because the core's route cannot change earlier.
-  void restart_idle_timeout();
 
   // Returns whether the standby has given the shard back after hand_over().
   [[nodiscard]] bool is_aborted() const { return is_aborted_; }
   // Returns whether the standby has answered after hand_over(), and will abort if its commit gets no result.
-  [[nodiscard]] bool expects_abort() const { return has_keepalive_answer_ && route_change_time_ == no_deadline; }
+  [[nodiscard]] bool expects_abort() const { return has_keepalive_answer_; }
   [[nodiscard]] bool is_closed() const { return stream_ == nullptr; }
   [[nodiscard]] StreamId get_stream_id() const { return stream_id_; }
   [[nodiscard]] GatewayId get_standby_id() const { return standby_id_; }
@@ -41,17 +37,15 @@ class StandbyLink {
   [[nodiscard]] TimePoint get_responsive_time() const { return responsive_time_; }
 
  private:
-  enum class Phase : uint8_t { replicating, forwarding, finishing, finished };
-
   void handle_record(const standby::Grant& grant);
-  void handle_record(const standby::RouteChanged& record);
-  void handle_record(const standby::ForwardingFinished& record);
-  void handle_record(const standby::HandoverAborted& /*record*/) { is_aborted_ = phase_ != Phase::replicating; }
+  void handle_record(const standby::HandoverCommitted& commit);
+  void handle_record(const standby::HandoverAborted& /*record*/) { is_aborted_ = is_handed_over_; }
   // They only start a connection.
   void handle_record(const standby::Offer& /*offer*/) {}
+  void handle_record(const standby::ForwardingStart& /*start*/) {}
   void handle_record(const standby::PositionReport& /*report*/) {}
   TimePoint poll_replication();
-  TimePoint poll_forwarding();
+  TimePoint send_keepalive();
   void send_bundles(size_t max_count);
 
   ShardState& shard_;
@@ -61,21 +55,15 @@ class StandbyLink {
   SecureStream* stream_;
   GatewayId standby_id_;
   MessageWriter<standby::HolderRecords> writer_;
-  Phase phase_ = Phase::replicating;
   standby::Grant grant_;
   TimePoint start_time_;
   TimePoint responsive_time_;
   TimePoint lease_start_ = distant_past;
   TimePoint next_heartbeat_time_ = distant_past;
   int unanswered_heartbeat_count_ = 0;
-
-  bool has_forwarded_packet_ = false;
   bool has_keepalive_answer_ = false;
+  bool is_handed_over_ = false;
   bool is_aborted_ = false;
-  // At hand_over(). The successor then lists an outage by itself.
-  bool was_path_down_ = false;
-  TimePoint last_activity_time_;
-  TimePoint route_change_time_ = no_deadline;
 };
 
 }  // namespace stackbond

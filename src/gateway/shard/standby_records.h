@@ -1,9 +1,8 @@
 #pragma once
 
 // The records between the gateway that holds a shard and the other gateways, in the encoding of a trunk. The other
-// gateway connects, and starts with an Offer or a PositionReport.
+// gateway connects, and starts with an Offer, a ForwardingStart or a PositionReport.
 
-#include "accounting/counter_rows.h"
 #include "base/timing.h"
 #include "gateway/path/path_state.h"
 #include "wire/witness.h"
@@ -24,7 +23,7 @@ inline constexpr Duration lease_duration = response_timeout + timing::progress_t
 inline constexpr Duration core_port_delay = 30ms;
 // From a voter's last grant until a successor may write. It allows a difference of 4% between two clock rates.
 inline constexpr Duration takeover_delay = lease_duration + lease_duration / 25 + core_port_delay;
-// An abort drops the forwarded packets, so it comes late. It leaves time for a takeover and for the owners' claims.
+// The latest abort that leaves time for a takeover and for the owners' claims.
 inline constexpr Duration handover_commit_timeout = timing::resume_limit - 2 * takeover_delay;
 
 static_assert(takeover_delay + timing::progress_timeout < timing::stall_timeout,
@@ -54,7 +53,7 @@ struct Grant {
   // That of the answered Heartbeat.
   uint64_t send_time = 0;
   // The latest revision of the shard's record that the standby has read before a successful request to the ledger.
-  // A planned handover waits for it, so it is 0 while a router may yet apply a withdrawal of the probe address.
+  // A planned handover waits for it.
   uint64_t record_revision = 0;
   bool has_complete_replica = false;
   bool has_quorum = false;
@@ -70,9 +69,13 @@ struct Grant {
   [[nodiscard]] bool has_stable_path() const { return stable_path_quality != PathQuality::none; }
 };
 
-// After a Handover: the core has started to send the shard's packets to the standby.
-struct RouteChanged {
-  STACKBOND_FIELDS();
+// The records of peer_records.h follow.
+struct ForwardingStart {
+  ShardId shard_id{};
+  GatewayId gateway_id{};
+  // The receiver's.
+  Incarnation tenure{};
+  STACKBOND_FIELDS(shard_id, gateway_id, tenure);
 };
 
 struct FinalPosition {
@@ -91,7 +94,7 @@ struct PositionReport {
   STACKBOND_FIELDS(shard_id, tenure, positions, is_last);
 };
 
-// The receiver closes the connection. In place of ForwardingFinished, it makes the successor list an outage.
+// The receiver closes the connection.
 struct Refusal {
   STACKBOND_FIELDS();
 };
@@ -137,24 +140,13 @@ struct Handover {
   STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, accounted_age, core_silence_duration);
 };
 
-// After a Handover: a downstream packet that reached the previous holder.
-struct ForwardedPacket {
-  BundleId bundle_id{};
-  RowKey sender;
-  ByteView packet;
-  STACKBOND_FIELDS(bundle_id, sender, packet);
-};
-
-// After a Handover: a probe of the successor that reached the previous holder.
-struct ForwardedProbe {
-  uint64_t token = 0;
-  uint64_t number = 0;
-  STACKBOND_FIELDS(token, number);
-};
-
-// The successor repeats it, which confirms every ForwardedPacket.
-struct ForwardingFinished {
-  STACKBOND_FIELDS();
+// After a Handover: the successor's commit, for a previous holder that cannot read the ledger. That closes the
+// connection.
+struct HandoverCommitted {
+  uint64_t revision = 0;
+  // A ledger::ShardRecord.
+  ByteView record;
+  STACKBOND_FIELDS(revision, record);
 };
 
 // After a Handover: the successor will never serve the tenure that it has proposed, so the holder may resume its own.
@@ -163,8 +155,7 @@ struct HandoverAborted {
   STACKBOND_FIELDS();
 };
 
-using StandbyRecords = RecordList<Offer, Grant, RouteChanged, ForwardingFinished, HandoverAborted, PositionReport>;
-using HolderRecords =
-    RecordList<Refusal, Heartbeat, BundleState, Handover, ForwardedPacket, ForwardingFinished, ForwardedProbe>;
+using StandbyRecords = RecordList<Offer, Grant, ForwardingStart, HandoverCommitted, HandoverAborted, PositionReport>;
+using HolderRecords = RecordList<Refusal, Heartbeat, BundleState, Handover>;
 
 }  // namespace stackbond::standby

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "base/timing.h"
+#include "gateway/peer/packet_queue.h"
+
+namespace stackbond {
+
+// Merges a shard's downstream packets from several *sources*, this gateway's core port and the gateways that forward
+// to it, so that each flow keeps its order when the core changes its route in any direction.
+//
+// The packets of a flow's current source pass at once. Those of another source wait until every other source's
+// *watermark* shows that it has no older ones, and then that source becomes the current one. A packet is dropped if a
+// later one of its flow has passed. With the core port as the only source, no flow is tracked.
+class FlowSequencer {
+ public:
+  enum class SourceId : uint64_t { none, undecided, core_port };
+
+  class Output {
+   public:
+    virtual ~Output() = default;
+    virtual void accept_packet(const TimedPacket& packet) = 0;
+    virtual void drop_packet(const TimedPacket& packet) = 0;
+  };
+
+  // The core's delays to two gateways differ by at most this.
+  static constexpr Duration max_path_skew = 30ms;
+  // The second half shows whether the flow has stayed away from its current source.
+  static constexpr Duration switch_delay = 2 * max_path_skew;
+  static constexpr Duration max_packet_age = timing::resume_limit;
+
+  FlowSequencer(PeerMemoryUse& memory, Output& output) : memory_(memory), output_(output), queue_(memory) {}
+
+  // Once the core port's watermark has passed `settling_time`, unknown flows are assumed to have used the oldest added
+  // source, and not the core port.
+  SourceId add_source(TimePoint settling_time);
+  void remove_source(SourceId source) { sources_.erase(source); }
+  // The source has passed every packet that reached its first gateway before `time`.
+  void set_watermark(SourceId source, TimePoint time) { sources_.at(source).watermark = time; }
+  void add_packet(SourceId source, const TimedPacket& packet);
+  // Call it every few milliseconds while is_tracking().
+  void poll(TimePoint now, TimePoint stall_end_time);
+
+  [[nodiscard]] bool is_tracking() const { return sources_.size() > 1 || !queue_.empty(); }
+  // Returns the watermark of the output.
+  [[nodiscard]] TimePoint get_watermark() const {
+    return std::min(find_other_watermark(SourceId::none), queue_.get_earliest_time());
+  }
+
+ private:
+  static constexpr uint64_t no_index = UINT64_MAX;
+
+  struct Source {
+    TimePoint watermark;
+    TimePoint settling_time;
+  };
+
+  struct Flow {
+    // An idle flow may have left its source long ago, so only a busy one can still have had packets on a slow path.
+    [[nodiscard]] Duration get_tolerance() const { return was_idle ? 0s : max_path_skew; }
+    [[nodiscard]] bool has_overtaken(const TimedPacket& packet) const {
+      return passed_time > packet.estimate_arrival_time() + get_tolerance();
+    }
+
+    // It is `none` until a packet has shown where the core sends the flow, and `undecided` if all sources must wait.
+    SourceId source = SourceId::none;
+    // The highest earliest_time of a packet that has passed.
+    TimePoint passed_time = distant_past;
+    // The list of its packets in `queue_`.
+    uint64_t first_index = no_index;
+    uint64_t last_index = no_index;
+    // Whether it was idle when that list began, and whether a later packet than those may have passed.
+    bool was_idle = false;
+    bool has_passed_list = false;
+  };
+
+  // Belongs to the packet of `queue_` with the same index.
+  struct ListNode {
+    uint64_t flow_key = 0;
+    // It is `none` once the packet has passed or was dropped.
+    SourceId source = SourceId::none;
+    uint64_t next_index = no_index;
+  };
+
+  [[nodiscard]] uint64_t select_flow_key(const TimedPacket& packet) const;
+  [[nodiscard]] SourceId get_expected_source(const Flow& flow) const;
+  [[nodiscard]] bool may_pass(const Flow& flow, SourceId source, const TimedPacket& packet) const;
+  [[nodiscard]] TimePoint find_other_watermark(SourceId source) const;
+  ListNode& get_node(uint64_t index) { return nodes_[index - queue_.get_first_index()]; }
+  void append_to_flow(Flow& flow, uint64_t index);
+  void pass_packet(Flow& flow, const TimedPacket& packet);
+  // Returns false if the first packet must go on waiting.
+  bool resolve_first_packet(TimePoint now);
+  void switch_source(Flow& flow);
+  void expire_flows(TimePoint now);
+
+  PeerMemoryUse& memory_;
+  Output& output_;
+  std::map<SourceId, Source> sources_{{SourceId::core_port, {distant_past, distant_past}}};
+  SourceId last_source_ = SourceId::core_port;
+  absl::flat_hash_map<uint64_t, Flow> flows_;
+  PacketQueue queue_;
+  std::deque<ListNode> nodes_;
+  TimePoint next_expiry_time_ = distant_past;
+};
+
+}  // namespace stackbond

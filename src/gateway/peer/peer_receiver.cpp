@@ -1,0 +1,113 @@
+#include "gateway/peer/peer_receiver.h"
+
+namespace stackbond {
+namespace {
+
+// A forwarder whose first packets are older has been stalled or cut off, and their flows may have moved on.
+constexpr Duration max_connection_delay = timing::progress_timeout;
+
+}  // namespace
+
+void PeerReceiver::expect_forwarder(GatewayId gateway_id) {
+  if (!is_tracking()) unordered_time_ = distant_past;
+  peers_.push_back(
+      {.gateway_id = gateway_id, .source = sequencer_.add_source(distant_past), .receive_time = context_.now});
+  output_.take_packets(output_.size(), [this](const TimedPacket& packet) { add_core_packet(packet); });
+}
+
+void PeerReceiver::restart_connection_timeout() {
+  for (Peer& peer : peers_) {
+    if (peer.stream_id == StreamId{}) peer.receive_time = context_.now;
+  }
+}
+
+void PeerReceiver::add_connection(StreamId stream_id, SecureStream& stream, const standby::ForwardingStart& start) {
+  const TimePoint now = context_.now;
+  auto peer = std::ranges::find_if(peers_, [&](const Peer& candidate) {
+    return candidate.gateway_id == start.gateway_id && candidate.stream_id == StreamId{};
+  });
+  if (peer == peers_.end()) {
+    if (!is_tracking()) unordered_time_ = std::min(context_.last_core_packet_time, now);
+    peer = peers_.insert(peer, {.gateway_id = start.gateway_id,
+                                .source = sequencer_.add_source(now + FlowSequencer::switch_delay),
+                                .min_packet_time = std::max(unordered_time_ - FlowSequencer::max_path_skew,
+                                                            now - max_connection_delay)});
+  }
+  peer->stream_id = stream_id;
+  peer->receive_time = now;
+  send_answer(stream);
+}
+
+void PeerReceiver::send_answer(SecureStream& stream) const {
+  constexpr size_t size = record_header_size + sizeof(uint64_t);
+  std::array<uint8_t, size> message{};
+  peer::ReceiverRecords::encode_record(peer::Answer{peer::encode_time(context_.now)}, message);
+  stream.send_message(message);
+}
+
+bool PeerReceiver::has_connection(StreamId stream_id) const {
+  return std::ranges::find(peers_, stream_id, &Peer::stream_id) != peers_.end();
+}
+
+bool PeerReceiver::handle_message(StreamId stream_id, SecureStream& stream, ByteView message) {
+  Peer& peer = *std::ranges::find(peers_, stream_id, &Peer::stream_id);
+  peer.receive_time = context_.now;
+  const bool is_valid = peer::ForwarderRecords::parse_message(message, [&]<typename Record>(const Record& record) {
+    handle_record(peer, record);
+    if (std::is_same_v<Record, peer::Marker>) send_answer(stream);
+  });
+  return is_valid && !peer.has_ended;
+}
+
+void PeerReceiver::handle_record(Peer& peer, const peer::Marker& marker) {
+  peer.max_clock_offset.add_message(marker.send_time, context_.now);
+  peer.min_clock_offset = -Duration(static_cast<int64_t>(marker.clock_offset));
+  sequencer_.set_watermark(peer.source, TimePoint(Duration(marker.watermark) + peer.min_clock_offset));
+}
+
+void PeerReceiver::handle_record(Peer& peer, const peer::ForwardedPacket& record) {
+  if (record.bytes.empty()) return;
+  counters_.count_received_packet(record.bundle_id, record.sender);
+  const Duration max_offset = peer.max_clock_offset.get_offset(context_.now);
+  const TimedPacket packet{
+      .bundle_id = record.bundle_id,
+      .bytes = record.bytes,
+      .earliest_time = TimePoint(Duration(record.earliest_time) + peer.min_clock_offset),
+      .latest_time = TimePoint(Duration(record.latest_time) + max_offset),
+      .is_stale = record.is_stale || max_offset - peer.min_clock_offset > FlowSequencer::switch_delay,
+      .hop_count = record.hop_count};
+  if (packet.estimate_arrival_time() < std::max(peer.min_packet_time, context_.now - FlowSequencer::max_packet_age))
+    return output_.drop_packet(packet);
+  sequencer_.add_packet(peer.source, packet);
+}
+
+void PeerReceiver::handle_record(Peer& /*peer*/, const peer::ForwardedProbe& record) {
+  context_.path.handle_forwarded_probe({shard_id_, record.token, record.number});
+}
+
+void PeerReceiver::handle_stream_closed(StreamId stream_id) {
+  const auto peer = std::ranges::find(peers_, stream_id, &Peer::stream_id);
+  if (peer != peers_.end()) remove_peer(peer);
+}
+
+void PeerReceiver::remove_peer(std::vector<Peer>::iterator peer) {
+  if (!peer->has_ended) unordered_time_ = context_.now;
+  sequencer_.remove_source(peer->source);
+  peers_.erase(peer);
+}
+
+TimePoint PeerReceiver::poll() {
+  const auto silent_peer = std::ranges::find_if(peers_, [this](const Peer& peer) {
+    return context_.health.measure_silence(peer.receive_time) >= peer::silence_timeout;
+  });
+  if (silent_peer != peers_.end()) {
+    const StreamId stream_id = silent_peer->stream_id;
+    remove_peer(silent_peer);
+    if (stream_id != StreamId{}) context_.acceptor.close_connection(stream_id);
+  }
+  sequencer_.set_watermark(FlowSequencer::SourceId::core_port, context_.core_watermark);
+  sequencer_.poll(context_.now, context_.health.get_stall_end_time());
+  return is_tracking() ? context_.now + peer::marker_interval : no_deadline;
+}
+
+}  // namespace stackbond

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "gateway/peer/downstream_queue.h"
+#include "gateway/peer/peer_records.h"
+
+namespace stackbond {
+
+// Accepts the connections of the gateways that forward a shard's packets here, and passes their packets and those from
+// this gateway's core port through a FlowSequencer. A connection outlasts the role in which it was accepted.
+class PeerReceiver {
+ public:
+  PeerReceiver(ShardContext& context, ShardId shard_id, ShardCounters& counters, DownstreamQueue& output)
+      : context_(context),
+        shard_id_(shard_id),
+        counters_(counters),
+        output_(output),
+        sequencer_(context.peer_memory, output) {}
+
+  // The gateway has handed the shard over, so every flow waits for it although it has not connected yet.
+  void expect_forwarder(GatewayId gateway_id);
+  // Call it while that gateway cannot connect, because the handover is not committed.
+  void restart_connection_timeout();
+  void add_connection(StreamId stream_id, SecureStream& stream, const standby::ForwardingStart& start);
+  [[nodiscard]] bool has_connection(StreamId stream_id) const;
+  // Returns false if the connection should be closed.
+  bool handle_message(StreamId stream_id, SecureStream& stream, ByteView message);
+  void handle_stream_closed(StreamId stream_id);
+  // For a packet that this gateway has read from the core.
+  void add_core_packet(const TimedPacket& packet) { sequencer_.add_packet(FlowSequencer::SourceId::core_port, packet); }
+  TimePoint poll();
+
+  // Returns whether the core's packets must go through add_core_packet().
+  [[nodiscard]] bool is_tracking() const { return sequencer_.is_tracking(); }
+  [[nodiscard]] TimePoint get_watermark() const { return sequencer_.get_watermark(); }
+
+ private:
+  struct Peer {
+    GatewayId gateway_id{};
+    FlowSequencer::SourceId source{};
+    // 0 until an expected forwarder connects.
+    StreamId stream_id{};
+    TimePoint receive_time;
+    // The sequencer could not tell whether a packet from before this time has been overtaken.
+    TimePoint min_packet_time = distant_past;
+    // The bounds of this thread's clock minus the peer's.
+    Duration min_clock_offset{};
+    peer::ClockOffsetBound max_clock_offset;
+    bool has_ended = false;
+  };
+
+  void handle_record(Peer& peer, const peer::Marker& marker);
+  void handle_record(Peer& peer, const peer::ForwardedPacket& record);
+  void handle_record(Peer& peer, const peer::ForwardedProbe& record);
+  static void handle_record(Peer& peer, const peer::ForwardingEnd& /*record*/) { peer.has_ended = true; }
+  void send_answer(SecureStream& stream) const;
+  void remove_peer(std::vector<Peer>::iterator peer);
+
+  ShardContext& context_;
+  ShardId shard_id_;
+  ShardCounters& counters_;
+  DownstreamQueue& output_;
+  FlowSequencer sequencer_;
+  std::vector<Peer> peers_;
+  // The latest time at which a packet may have passed without waiting for a gateway that had older ones.
+  TimePoint unordered_time_ = distant_past;
+};
+
+}  // namespace stackbond

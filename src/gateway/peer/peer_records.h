@@ -1,0 +1,81 @@
+#pragma once
+
+// The records with which a gateway forwards a shard's downstream packets to its holder. The connection starts with a
+// standby::ForwardingStart. The holder answers that and each Marker with an Answer.
+
+#include "accounting/counter_rows.h"
+#include "base/timing.h"
+#include "wire/record_list.h"
+
+namespace stackbond::peer {
+
+inline constexpr Duration marker_interval = 5ms;
+// Either end closes a connection after so much silence, which a stall without a takeover does not reach.
+inline constexpr Duration silence_timeout = 2 * timing::progress_timeout;
+// A packet can be under way during several handovers. More hops mean a loop between outdated copies of the record.
+inline constexpr uint8_t max_hop_count = 4;
+
+// All times are microseconds on the sender's clock.
+inline uint64_t encode_time(TimePoint time) {
+  return static_cast<uint64_t>(std::max(time, TimePoint()).time_since_epoch().count());
+}
+
+// An upper bound of this thread's clock minus another's, from the message with the least delay.
+class ClockOffsetBound {
+ public:
+  void add_message(uint64_t send_time, TimePoint now) {
+    const Duration sample = now.time_since_epoch() - Duration(send_time);
+    offset_ = time_ == distant_past ? sample : std::min(sample, get_offset(now));
+    time_ = now;
+  }
+  // The clock rates differ by less than 4%.
+  [[nodiscard]] Duration get_offset(TimePoint now) const { return offset_ + (now - time_) / 25; }
+
+ private:
+  Duration offset_{};
+  TimePoint time_ = distant_past;
+};
+
+struct Marker {
+  uint64_t send_time = 0;
+  // The forwarder's ClockOffsetBound, in two's complement.
+  uint64_t clock_offset = 0;
+  // Every packet that had reached a gateway by then and passes through this forwarder precedes the marker.
+  uint64_t watermark = 0;
+  STACKBOND_FIELDS(send_time, clock_offset, watermark);
+};
+
+// See TimedPacket.
+struct ForwardedPacket {
+  BundleId bundle_id{};
+  // See ShardCounters::count_passed_packet().
+  RowKey sender;
+  uint64_t earliest_time = 0;
+  uint64_t latest_time = 0;
+  bool is_stale = false;
+  uint8_t hop_count = 0;
+  ByteView bytes;
+  STACKBOND_FIELDS(bundle_id, sender, earliest_time, latest_time, is_stale, hop_count, bytes);
+};
+
+// See ForeignProbe.
+struct ForwardedProbe {
+  uint64_t token = 0;
+  uint64_t number = 0;
+  STACKBOND_FIELDS(token, number);
+};
+
+// Nothing follows. The holder closes the connection.
+struct ForwardingEnd {
+  STACKBOND_FIELDS();
+};
+
+struct Answer {
+  uint64_t send_time = 0;
+  STACKBOND_FIELDS(send_time);
+};
+
+using ReceiverRecords = RecordList<Answer>;
+using ForwarderRecords = RecordList<Marker, ForwardedPacket, ForwardedProbe, ForwardingEnd>;
+
+}  // namespace stackbond::peer
