@@ -87,7 +87,7 @@ void write_ecn(uint8_t ecn, MutableByteView packet) {
 
 }  // namespace
 
-OffloadedPacket::OffloadedPacket(ByteView buffer, size_t segment_size, uint8_t ecn, bool may_lack_checksum)
+OffloadedPacket::OffloadedPacket(ByteView buffer, size_t segment_size, uint8_t ecn)
     : packet_(remove_padding(buffer)), ecn_(buffer.size() >= ipv4_header_size ? ecn : 0) {
   const bool has_transport_header = parse_headers();
   const size_t payload_size = packet_.size() - header_size_;
@@ -96,9 +96,9 @@ OffloadedPacket::OffloadedPacket(ByteView buffer, size_t segment_size, uint8_t e
     packet_count_ = segment_size > 0 ? 0 : 1;
   } else {
     if (payload_size > segment_size_) packet_count_ = (payload_size + segment_size_ - 1) / segment_size_;
-    needs_checksum_ = segment_size > 0 || (may_lack_checksum && has_partial_checksum());
+    needs_checksum_ = segment_size > 0;
   }
-  needs_change_ = segment_size > 0 || needs_checksum_ || ecn_ > 0;
+  needs_change_ = segment_size > 0 || ecn_ > 0;
 }
 
 bool OffloadedPacket::parse_headers() {
@@ -117,21 +117,6 @@ bool OffloadedPacket::parse_headers() {
 
 size_t OffloadedPacket::get_checksum_offset() const {
   return headers_.back().protocol == protocol_tcp ? 16 : udp_checksum_offset;
-}
-
-// A socket's filter cannot ask the kernel. A partial checksum equals the sum of the pseudo-header, and no header of its
-// packet is followed by padding. Completing a correct checksum of such a packet changes nothing.
-bool OffloadedPacket::has_partial_checksum() const {
-  const auto covers_remainder = [this](const Header& header) {
-    const ByteView bytes = packet_.subspan(header.offset);
-    if (header.protocol == protocol_ipv4) return load_big_u16(&bytes[2]) == bytes.size();
-    if (header.protocol == protocol_ipv6) return ipv6_header_size + load_big_u16(&bytes[4]) == bytes.size();
-    if (header.protocol == ip_protocol_udp) return load_big_u16(&bytes[4]) == bytes.size();
-    // The pseudo-header then has the final destination.
-    return header.protocol != protocol_routing;
-  };
-  return load_big_u16(&packet_[headers_.back().offset + get_checksum_offset()]) == sum_pseudo_header(packet_.size()) &&
-         std::ranges::all_of(headers_, covers_remainder);
 }
 
 uint16_t OffloadedPacket::sum_pseudo_header(size_t size) const {

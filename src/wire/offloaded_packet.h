@@ -1,7 +1,7 @@
 #pragma once
 
-// Inside the kernel, one buffer may stand for many TCP or UDP packets (GRO and GSO), and a packet from a virtual link
-// may lack its checksum. These must become ordinary packets before they leave the host.
+// Inside the kernel, one buffer may stand for many TCP or UDP packets (GRO and GSO). These must become ordinary packets
+// before they leave the host.
 
 #include <boost/container/static_vector.hpp>
 
@@ -12,9 +12,9 @@ namespace stackbond {
 class OffloadedPacket {
  public:
   // `segment_size` is the payload of each packet but the last, or 0 for a single one. An `ecn` above 0 replaces the
-  // ECN field. `buffer` may end in the padding of a short frame, and must outlive this object. Unless
-  // `may_lack_checksum` is true, the checksum of a single packet stays as it is.
-  OffloadedPacket(ByteView buffer, size_t segment_size, uint8_t ecn, bool may_lack_checksum);
+  // ECN field. `buffer` may end in the padding of a short frame, and must outlive this object. The checksum of a single
+  // packet stays as it is.
+  OffloadedPacket(ByteView buffer, size_t segment_size, uint8_t ecn);
 
   // Returns the buffer without padding if it needs no change, and otherwise an empty view.
   [[nodiscard]] ByteView get_unchanged_packet() const { return needs_change_ ? ByteView() : packet_; }
@@ -38,7 +38,6 @@ class OffloadedPacket {
   // Returns the sum of the pseudo-header, for the last header of a packet of `size` bytes.
   [[nodiscard]] uint16_t sum_pseudo_header(size_t size) const;
   [[nodiscard]] size_t get_checksum_offset() const;
-  [[nodiscard]] bool has_partial_checksum() const;
   void update_header(Header header, size_t index, MutableByteView output) const;
 
   ByteView packet_;

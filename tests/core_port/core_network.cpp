@@ -92,6 +92,7 @@ void CoreNetworkTest::add_geneve_device(LinkKind kind) const {
                                        kind == LinkKind::geneve ? "10.1.0.2" : "fd01::2"),
                            "link set gateway1 mtu 1500 up", "route replace 100.64.0.0/16 dev gateway1",
                            "route replace 203.0.113.0/24 dev gateway1", "route replace 2001:db8::/48 dev gateway1"});
+  lab::run_checked_command({"ethtool", "-K", "gateway1", "tx", "off"}, &router_);
 }
 
 UdpSocket CoreNetworkTest::open_socket(const lab::NetworkNamespace& host, std::string_view address) {

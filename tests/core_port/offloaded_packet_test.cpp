@@ -1,7 +1,5 @@
 #include "wire/offloaded_packet.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "base/internet_checksum.h"
 #include "base/random.h"
 #include "tests/core_port/core_network.h"
@@ -11,7 +9,7 @@ namespace stackbond {
 namespace {
 
 std::vector<Bytes> restore_packets(ByteView buffer, size_t segment_size, uint8_t ecn = 0) {
-  const OffloadedPacket packet(buffer, segment_size, ecn, /*may_lack_checksum=*/true);
+  const OffloadedPacket packet(buffer, segment_size, ecn);
   std::vector<Bytes> packets;
   for (size_t index = 0; index < packet.get_packet_count(); ++index) {
     packet.write_packet(index, packets.emplace_back(packet.get_packet_size(index)));
@@ -60,8 +58,7 @@ TEST(OffloadedPacketTest, RemovesPaddingAndLeavesAWrongChecksumWrong) {
   ++packet.back();
   Bytes frame = packet;
   frame.resize(46);
-  EXPECT_THAT(OffloadedPacket(frame, 0, 0, /*may_lack_checksum=*/true).get_unchanged_packet(),
-              testing::ElementsAreArray(packet));
+  EXPECT_THAT(OffloadedPacket(frame, 0, 0).get_unchanged_packet(), testing::ElementsAreArray(packet));
 }
 
 TEST(OffloadedPacketTest, ChangesNoPaddedInnerPacketWhateverItsChecksum) {
@@ -74,14 +71,13 @@ TEST(OffloadedPacketTest, ChangesNoPaddedInnerPacketWhateverItsChecksum) {
   }
 }
 
-// A known issue, expected to fail: the Geneve port cannot tell this checksum from a pending one.
 TEST(OffloadedPacketTest, LeavesAWrongChecksumThatEqualsThePseudoHeaderSum) {
   Bytes packet = make_tcp_packet(0, 0x10, 40, 0);
   const uint32_t pseudo_sum = sum_words(0xc6120001) + sum_words(0x64400002) + 6 + 60;
   boost::endian::store_big_u16(&packet[36], static_cast<uint16_t>(~complement_sum(pseudo_sum)));
   const std::vector<Bytes> restored_packets = restore_packets(packet, 0);
   ASSERT_EQ(restored_packets.size(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored_packets[0], packet), "restored_packets");
+  EXPECT_EQ(restored_packets[0], packet);
 }
 
 TEST(OffloadedPacketTest, RefusesToSegmentAnUnknownProtocol) {

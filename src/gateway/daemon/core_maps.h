@@ -78,8 +78,6 @@ struct ring_record {
   __u16 size;
   // Above 0 if the packet stands for several with this much TCP or UDP payload each.
   __u16 segment_size : 13;
-  // The kernel may have left the TCP or UDP checksum to a device.
-  __u16 may_lack_checksum : 1;
   // Above 0: the value that the packet's ECN field must get.
   __u16 ecn : 2;
 };

@@ -39,7 +39,7 @@ enum { ecn_not_capable, ecn_capable_1, ecn_capable_0, ecn_congested };
 // pools that no bundle has, or a malformed packet.
 enum verdict { verdict_taken, verdict_assigned, verdict_multicast, verdict_unassigned, verdict_foreign };
 // The flags of steer_packet(). The two lowest bits are the ECN field of an outer header.
-enum { outer_ecn_mask = 3, flag_lookup_only = 4, flag_may_lack_checksum = 8 };
+enum { outer_ecn_mask = 3, flag_lookup_only = 4 };
 
 // The gateway sets these before it loads the programs.
 const volatile __u32 thread_count = 1;
@@ -290,7 +290,6 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
   if (is_probe) return take_foreign_probe(packet, offset, size, &probe);
   if (slot_index == 0) return verdict_unassigned;
   if (flags & flag_lookup_only) return verdict_assigned;
-  record.fields.may_lack_checksum = (flags & flag_may_lack_checksum) != 0;
 
   void* ring = find_element(&rings, thread_index);
   struct core_thread* thread = find_element(&threads, thread_index);
@@ -397,8 +396,8 @@ __noinline int steer_datagram(struct __sk_buff* packet, __u32 offset, __u32 size
   const __u32 header_size = read_geneve_header_size(packet, offset);
   if (header_size == 0 || header_size >= size) {
     count_rejected(1);
-  } else if (steer_packet(packet, offset + header_size, size - header_size, segment_size,
-                          outer_ecn | flag_may_lack_checksum) >= verdict_unassigned) {
+  } else if (steer_packet(packet, offset + header_size, size - header_size, segment_size, outer_ecn) >=
+             verdict_unassigned) {
     count_unassigned(count_segments(packet, size, segment_size));
   }
   return 0;

@@ -285,7 +285,7 @@ class CorePortSet::Port final : public CoreInterface {
 
   template <typename Flusher>
   void append_input(const ring_record& record, ByteView bytes, const Flusher& flush_input) {
-    const OffloadedPacket packet(bytes, record.segment_size, record.ecn, record.may_lack_checksum != 0);
+    const OffloadedPacket packet(bytes, record.segment_size, record.ecn);
     if (const ByteView unchanged = packet.get_unchanged_packet(); !unchanged.empty())
       return input_.push_back(unchanged);
     if (packet.get_packet_count() == 0) {
