@@ -25,6 +25,14 @@ set_tests_properties(Faults.restore_frees_address_in_use
   Faults.sigterm_stalls_tcp_channels Faults.outage_loses_sessions PROPERTIES COST 100)
 # It holds the RTNL lock, which all network namespaces share.
 set_tests_properties(Faults.rtnl_wait_withdraws_routes PROPERTIES RUN_SERIAL ON)
+# Each variant of this long script also runs with two rounds.
+foreach(variant short single control)
+  set(name Faults.restart_acknowledges_lost_packets.${variant})
+  add_test(NAME ${name} COMMAND /usr/bin/python3 -B tests/faults/restart_acknowledges_lost_packets.py --short --${variant}
+    WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set_tests_properties(${name} PROPERTIES LABELS faults PROCESSORS 3 PROCESSOR_AFFINITY ON
+    ENVIRONMENT BIN=${PROJECT_BINARY_DIR}/bin)
+endforeach()
 # These also run with FRR as the routers.
 foreach(name router_carrier_loss_acknowledges_lost_packets routers_loop_packets_in_handover
     slow_bfd_prolongs_takeover status_hides_router_sessions)

@@ -2,7 +2,7 @@
 """ORDER-6, COUNT-7: an acknowledged upstream packet has reached the core, and a failure never overstates usage.
 
 Ten sites in different shards send upstream from their pool address and from a routed prefix. The gateways of core-2 and
-core-3 are killed together and started again, at most 8 times. With --single the group has one gateway, which gets
+core-3 are killed together and started again, 8 times or twice with --short. With --single the one gateway gets
 SIGTERM and is started again. The routers have a loose reverse path check, except with --control.
 """
 
@@ -11,10 +11,10 @@ import sys
 import time
 
 from fixture.routed_group import INTERNET_ADDRESS, PLAN, Deployment, Stream, Traffic
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import log_message, run_command, wait_until
 
-MAX_ROUND_COUNT = 8
+MAX_ROUND_COUNT = 2 if "--short" in sys.argv else 8
 SITE_COUNT = 10
 
 
@@ -105,4 +105,4 @@ def test_restart():
     )
 
 
-run_test(test_restart, Expected.PASS if "--single" in sys.argv else Expected.INTERMITTENT_FAILURE)
+run_test(test_restart)
