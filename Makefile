@@ -178,6 +178,7 @@ test-virtual-machines: package agent-static
 	tools/install_packages.sh demo test virtual-machines
 	for name in $(STATIC_ARCHITECTURES); do tools/create_sysroot.sh $$name guest build/guest-$$name && \
 	  cmake --build build/static-$$name --parallel $(JOBS) && $(CTEST) --test-dir build/static-$$name --parallel $(JOBS) || exit; done
+	$(SUDO) tests/installation/debian_kernel_devices.sh build/guest-amd64
 	cmake --build build/release --parallel $(JOBS) --target geneve_device_tests net_bpf_tests
 	$(SUDO) env STACKBOND_PACKAGE_DIRECTORY=build/packages STACKBOND_TEST_DIRECTORY=build/release/tests/bin \
 	  /usr/bin/python3 -B tests/installation/virtual_machine_test.py
