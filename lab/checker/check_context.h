@@ -42,9 +42,11 @@ struct DeploymentHistory {
   std::vector<std::pair<GatewayId, Interval>> gateway_impairments;
   std::vector<std::pair<GatewayId, Interval>> gateway_faults;
   std::vector<std::pair<GatewayId, Interval>> gateway_crashes;
-  std::vector<std::pair<GatewayId, Interval>> core_link_failures;
+  std::vector<std::pair<Duration, CoreLinkFailed>> core_link_failures;
   std::vector<Interval> route_delays;
   std::vector<std::pair<ShardId, Interval>> listed_outages;
+  // Those that the latest version of each record lists as open, by their starts.
+  std::vector<std::pair<ShardId, Duration>> open_outages;
   // In the order of time.
   std::vector<std::pair<Duration, ShardObserved>> shard_records;
   Duration time_tolerance{};

@@ -178,10 +178,11 @@ class Sink final : public EventSink {
   void handle_event(const Event& /*event*/, const ServerFaulted& data) { history_.server_faults.push_back(data); }
   void handle_event(const Event& event, const ShardObserved& data) {
     history_.shard_records.emplace_back(event.time, data);
+    std::erase_if(history_.open_outages, [&](const auto& outage) { return outage.first == data.shard; });
   }
 
   void handle_event(const Event& event, const CoreLinkFailed& data) {
-    history_.core_link_failures.emplace_back(data.gateway, Interval{event.time, data.end});
+    history_.core_link_failures.emplace_back(event.time, data);
   }
 
   void handle_event(const Event& event, const RoutesDelayed& data) {
@@ -189,6 +190,7 @@ class Sink final : public EventSink {
   }
 
   void handle_event(const Event& event, const OutageListed& data) {
+    if (data.is_open != 0) history_.open_outages.emplace_back(data.shard, event.time);
     const std::pair outage(data.shard, Interval{event.time, data.end});
     if (std::ranges::count(history_.listed_outages, outage) == 0) history_.listed_outages.push_back(outage);
   }

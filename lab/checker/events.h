@@ -263,11 +263,15 @@ struct ShardObserved {
   uint64_t tenure = 0;
 };
 
+inline constexpr Duration min_link_detection_time = 50ms;
+
 // From the event's time until `end`, a link from the core to this gateway dropped some or all packets. The faults of
 // the scenario have no such event.
 struct CoreLinkFailed {
   Duration end{};
   GatewayId gateway{};
+  // Probes cannot detect such a failure if it is shorter than this.
+  Duration detection_time = min_link_detection_time;
 };
 
 // From the event's time until `end`, a router followed changes of the routes late.
@@ -279,6 +283,8 @@ struct RoutesDelayed {
 struct OutageListed {
   Duration end{};
   ShardId shard{};
+  // It has no end yet, unless a later ShardObserved follows.
+  uint8_t is_open = 0;
 };
 
 // A server reported more bundles or channels than its limit.

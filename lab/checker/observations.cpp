@@ -36,14 +36,15 @@ void record_bundle_record(BundleId bundle_id, const ledger::BundleRecord& record
 
 void record_shard_record(ShardId shard_id, const ledger::ShardRecord& record, Duration time, Duration unix_start_time,
                          EventSink& sink) {
-  for (const ledger::ShardOutage& outage : record.outages()) {
-    sink.record_event({outage.start_unix_ms() * 1ms - unix_start_time, 0,
-                       OutageListed{outage.end_unix_ms() * 1ms - unix_start_time, shard_id}});
-  }
   sink.record_event({time, 0,
                      ShardObserved{shard_id, static_cast<GatewayId>(record.holder_id()),
                                    static_cast<GatewayId>(record.is_takeover_allowed() ? record.standby_id() : 0),
                                    static_cast<StateSource>(record.source()), record.tenure()}});
+  for (const ledger::ShardOutage& outage : record.outages()) {
+    sink.record_event(
+        {outage.start_unix_ms() * 1ms - unix_start_time, 0,
+         OutageListed{outage.end_unix_ms() * 1ms - unix_start_time, shard_id, static_cast<uint8_t>(outage.is_open())}});
+  }
 }
 
 void record_server_response(ServerId server_id, const management::Response& response, Duration time, EventSink& sink) {

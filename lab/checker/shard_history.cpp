@@ -19,8 +19,6 @@ constexpr Duration load_duration = 1s;
 constexpr Duration route_change_duration = 200ms;
 // A gateway has connected to the servers again this long after a fault.
 constexpr Duration reconnection_duration = 1s;
-// Probes cannot detect a shorter failure of a link.
-constexpr Duration min_detected_link_failure = 50ms;
 // A bundle may be without an owner for this long after another fault.
 constexpr Duration recovery_duration = 3s;
 
@@ -55,23 +53,35 @@ std::vector<Interval> find_crash_intervals(const DeploymentHistory& history, Gat
   return intervals;
 }
 
-// Returns the intervals in which a link from the core to `gateway` dropped packets. None overlaps another.
-std::vector<Interval> find_link_failures(const DeploymentHistory& history, GatewayId gateway,
-                                         const Scenario& scenario) {
-  std::vector<Interval> intervals = select_intervals(history.core_link_failures, gateway);
+struct LinkFailure {
+  Interval interval;
+  Duration detection_time = min_link_detection_time;
+};
+
+// Returns the failures of the links from the core to `gateway`. Overlapping ones of one detection time are merged.
+std::vector<LinkFailure> find_link_failures(const DeploymentHistory& history, GatewayId gateway,
+                                            const Scenario& scenario) {
+  std::vector<LinkFailure> failures;
+  for (const auto& [time, event] : history.core_link_failures) {
+    if (event.gateway == gateway) failures.push_back({{time, event.end}, event.detection_time});
+  }
   for (const Fault& fault : scenario.faults) {
     const bool cuts_link =
         fault.is_gateway_fault() && fault.peers == PartitionPeers::core && fault.direction != FaultDirection::outbound;
     if ((cuts_link || fault.kind == FaultKind::gateway_route_loss) &&
         gateway == static_cast<GatewayId>(fault.gateway_index + 1)) {
-      intervals.push_back(get_fault_interval(scenario, fault));
+      failures.push_back({get_fault_interval(scenario, fault)});
     }
   }
-  std::ranges::sort(intervals, {}, &Interval::begin);
-  std::vector<Interval> merged;
-  for (const Interval& interval : intervals) {
-    if (merged.empty() || merged.back().end < interval.begin) merged.push_back(interval);
-    merged.back().end = std::max(merged.back().end, interval.end);
+  std::ranges::sort(failures, {}, [](const LinkFailure& failure) {
+    return std::pair(failure.detection_time, failure.interval.begin);
+  });
+  std::vector<LinkFailure> merged;
+  for (const LinkFailure& failure : failures) {
+    if (merged.empty() || merged.back().detection_time != failure.detection_time ||
+        merged.back().interval.end < failure.interval.begin)
+      merged.push_back(failure);
+    merged.back().interval.end = std::max(merged.back().interval.end, failure.interval.end);
   }
   return merged;
 }
@@ -105,6 +115,9 @@ bool has_other_fault(const DeploymentHistory& history, Duration fault_start, Int
 
 std::vector<Interval> list_outages(const DeploymentHistory& history, ShardId shard) {
   std::vector<Interval> outages = select_intervals(history.listed_outages, shard);
+  for (const auto& [open_shard, start] : history.open_outages) {
+    if (open_shard == shard) outages.push_back({start, Duration::max() - history.time_tolerance});
+  }
   for (Interval& outage : outages) outage = widen_interval(outage, history.time_tolerance);
   return outages;
 }
@@ -192,9 +205,9 @@ LossExcuses::LossExcuses(const DeploymentHistory& history, ShardId shard, std::s
       const Interval interval = widen_interval(crash, takeover_duration);
       std::ranges::copy(intersect_intervals({&interval, 1}, listed_outages_), std::back_inserter(intervals.crashes));
     }
-    for (const Interval& failure : find_link_failures(history, gateway, scenario)) {
+    for (const auto& [failure, detection_time] : find_link_failures(history, gateway, scenario)) {
       const Interval interval = widen_interval(failure, history.time_tolerance);
-      const bool is_detected = failure.get_length() >= min_detected_link_failure;
+      const bool is_detected = failure.get_length() >= detection_time;
       std::ranges::copy(is_detected ? intersect_intervals({&interval, 1}, listed_outages_) : std::vector{interval},
                         std::back_inserter(intervals.link_failures));
     }

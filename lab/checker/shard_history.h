@@ -33,7 +33,7 @@ std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history,
                                                const CheckContext& context);
 
 // The downstream packets of one site that need not be counted. They ended with a gateway's process or before its
-// interface, and either the shard's record lists an outage for that time, or a link failed for under 50 ms.
+// interface, and either the shard's record lists an outage for that time, or a link failed too briefly for the probes.
 class LossExcuses {
  public:
   // `uncounted_intervals` is the result of find_uncounted_intervals().

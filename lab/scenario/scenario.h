@@ -199,6 +199,8 @@ struct ServerSettings {
   std::optional<size_t> gateway_count;
   // A power of two. Empty: each gateway is the home of one shard.
   std::optional<size_t> shard_count;
+  // Each gateway shares its host with the server of its index. Only the simulator sets it.
+  bool has_shared_hosts = false;
   // Shrinks each IPv4 pool to this prefix length.
   uint8_t min_pool_prefix_length = 0;
 

@@ -40,6 +40,7 @@ CoreModel::CoreModel(const SimulationPlan& plan, Infrastructure& infrastructure,
 void CoreModel::set_faults(std::set<size_t> unannounced_indexes, std::vector<Disturbance> disturbances) {
   unannounced_indexes_ = std::move(unannounced_indexes);
   disturbances_ = std::move(disturbances);
+  fault_change_time_ = events_.get_time();
 }
 
 CoreDelivery CoreModel::route_packet(ByteView packet) {
@@ -49,11 +50,13 @@ CoreDelivery CoreModel::route_packet(ByteView packet) {
     const size_t router_index = (hash + offset) % routers_.size();
     if (is_router_running(router_index)) return forward_packet(router_index, packet);
   }
-  return {};
+  return forward_packet(0, packet);
 }
 
 void CoreModel::send_packet(size_t gateway_index, size_t router_index, const CorePacket& packet) {
-  if (draw_link_loss({gateway_index, router_index}, FaultDirection::outbound, packet.packet)) return;
+  if (draw_link_loss({gateway_index, router_index}, FaultDirection::outbound, packet.packet,
+                     packet.bundle_id == BundleId{}))
+    return;
   if (packet.bundle_id == BundleId{}) return static_cast<void>(forward_packet(router_index, packet.packet));
   CorePacket copy = packet;
   core_port_.write_packets({&copy, 1}, {});
@@ -95,7 +98,7 @@ std::optional<RouteTable::NextHop> CoreModel::find_next_hop(size_t router_index,
 CoreDelivery CoreModel::forward_packet(size_t router_index, ByteView packet) {
   const auto next_hop = find_next_hop(router_index, read_ip_destination(packet).value());
   if (!next_hop) return {};
-  const bool has_arrived = !draw_link_loss(*next_hop, FaultDirection::inbound, packet);
+  const bool has_arrived = !draw_link_loss(*next_hop, FaultDirection::inbound, packet, /*is_probe=*/false);
   if (has_arrived) gateways_[next_hop->gateway_index].send_core_packet(packet);
   return {next_hop->gateway_index, has_arrived};
 }
@@ -115,10 +118,17 @@ bool CoreModel::has_link(const RouteTable::NextHop& link) const {
   return is_router_running(link.router_index) && std::ranges::none_of(disturbances_, cuts_link);
 }
 
-bool CoreModel::draw_link_loss(const RouteTable::NextHop& link, FaultDirection direction, ByteView packet) {
+bool CoreModel::draw_link_loss(const RouteTable::NextHop& link, FaultDirection direction, ByteView packet,
+                               bool is_probe) {
   const FabricHost gateway = get_gateway_host(link.gateway_index);
   const auto drops_packet = [&](const Disturbance& disturbance) {
     const CoreScope& scope = disturbance.core_scope;
+    // Until the probes can have found a dead hash bucket, its upstream packets are a drop inside the core, which no
+    // counter is promised to have. They count as having reached the router. Another fault may restart that time.
+    if (scope.bucket_count > 1 && direction == FaultDirection::outbound && !is_probe &&
+        events_.get_time() < fault_change_time_ + scope.get_detection_time()) {
+      return false;
+    }
     return disturbance.kind == DisturbanceKind::core_blackhole && disturbance.host == gateway &&
            scope.covers_router(link.router_index) &&
            (scope.direction == FaultDirection::both || scope.direction == direction) &&

@@ -25,6 +25,7 @@ class CoreModel final : public CoreUplink {
             CorePort& core_port);
 
   // No router has a BGP session with the gateways of `unannounced_indexes`. `disturbances` are the active ones.
+  // Call it at each start and end of any fault.
   void set_faults(std::set<size_t> unannounced_indexes, std::vector<Disturbance> disturbances);
   // A packet from the Internet enters at a working router, which its flow's hash selects.
   CoreDelivery route_packet(ByteView packet);
@@ -75,7 +76,7 @@ class CoreModel final : public CoreUplink {
   [[nodiscard]] bool is_router_running(size_t router_index) const;
   [[nodiscard]] bool has_link(const RouteTable::NextHop& link) const;
   // `direction` is inbound or outbound, as seen from the gateway.
-  bool draw_link_loss(const RouteTable::NextHop& link, FaultDirection direction, ByteView packet);
+  bool draw_link_loss(const RouteTable::NextHop& link, FaultDirection direction, ByteView packet, bool is_probe);
 
   Duration session_timeout_;
   EventQueue& events_;
@@ -85,6 +86,7 @@ class CoreModel final : public CoreUplink {
   std::vector<Router> routers_;
   std::set<size_t> unannounced_indexes_;
   std::vector<Disturbance> disturbances_;
+  TimePoint fault_change_time_;
 };
 
 }  // namespace stackbond::lab

@@ -98,7 +98,8 @@ void FaultScheduler::record_disturbance(const Disturbance& disturbance, Interval
     sink.record_event(
         {interval.begin, 0, GatewayFaulted{interval.end, gateway_id, static_cast<uint8_t>(kind == process_kill)}});
     if (disturbance.is_core_fault() && disturbance.core_scope.direction != FaultDirection::outbound) {
-      sink.record_event({interval.begin, 0, CoreLinkFailed{interval.end, gateway_id}});
+      sink.record_event(
+          {interval.begin, 0, CoreLinkFailed{interval.end, gateway_id, disturbance.core_scope.get_detection_time()}});
     }
   }
 }

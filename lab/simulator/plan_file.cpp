@@ -37,7 +37,7 @@ STACKBOND_PLAN_FIELDS(Fault, kind, start, duration, direction, server_selector, 
                       group_index, profile_index, sites_percent, rate_percent, redial_window, gateway_index,
                       filter_scope, drop_rule, restarts_gateways);
 STACKBOND_PLAN_FIELDS(ServerSettings, count, max_bundles, max_channels, max_buffer_mib, seed_bids, worker_count,
-                      is_direct_return_enabled, publication, fabric_mtu, gateway_count, shard_count);
+                      is_direct_return_enabled, publication, fabric_mtu, gateway_count, shard_count, has_shared_hosts);
 STACKBOND_PLAN_FIELDS(Scenario, seed, duration, warmup, stall_limit, servers, profiles, groups, traffic, faults);
 STACKBOND_PLAN_FIELDS(Degradation, max_delay, loss_probability, duplication_probability);
 STACKBOND_PLAN_FIELDS(LedgerDegradation, max_delay, lost_response_probability, watch_restart_probability);

@@ -58,6 +58,7 @@ std::vector<PlanEdit> list_edits(const SimulationPlan& original) {
                                 [](SimulationPlan& plan) { plan.scenario.servers.seed_bids.clear(); },
                                 [](SimulationPlan& plan) { plan.scenario.servers.max_channels.reset(); },
                                 [](SimulationPlan& plan) { plan.scenario.servers.max_buffer_mib.reset(); },
+                                [](SimulationPlan& plan) { plan.scenario.servers.has_shared_hosts = false; },
                                 [](SimulationPlan& plan) { plan.idle_timeout.reset(); },
                                 [](SimulationPlan& plan) { plan.max_term_datagram_count.reset(); },
                                 [](SimulationPlan& plan) { plan.max_clock_drift = 0; },

@@ -78,6 +78,7 @@ class PlanGenerator {
     while (draw_chance(0.3)) draw_partial_fault();
     while (draw_chance(0.5)) draw_change();
     draw_core(family);
+    if (draw_chance(0.4)) share_hosts();
     std::ranges::stable_sort(scenario_.faults, {}, &Fault::start);
     set_run_end(plan_);
     return plan_;
@@ -306,6 +307,18 @@ class PlanGenerator {
     }
     if (family != PlanFamily::core) return;
     for (size_t count = draw_between(1, 3); count > 0; --count) draw_core_fault();
+  }
+
+  // Most crashes and pauses of a gateway then hit its host's server too.
+  void share_hosts() {
+    scenario_.servers.has_shared_hosts = true;
+    for (Fault fault : std::vector(scenario_.faults)) {
+      const bool is_crash = fault.kind == FaultKind::gateway_crash;
+      if ((!is_crash && fault.kind != FaultKind::gateway_pause) || draw_chance(0.3)) continue;
+      fault.kind = is_crash ? FaultKind::server_crash : FaultKind::server_pause;
+      fault.server_indexes = {std::exchange(fault.gateway_index, 0)};
+      if (fault.server_indexes[0] < scenario_.servers.count) scenario_.faults.push_back(fault);
+    }
   }
 
   void draw_core_fault() {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "lab/checker/events.h"
 #include "lab/scenario/plan.h"
 #include "lab/simulator/fabric_model.h"
 #include "lab/simulator/ledger_model.h"
@@ -46,6 +47,10 @@ struct CoreScope {
   size_t bucket_index = 0;
   size_t bucket_count = 1;
 
+  // The documented time that the probes need to find the fault.
+  [[nodiscard]] Duration get_detection_time() const {
+    return bucket_count == 1 ? min_link_detection_time : 500ms * static_cast<int>(bucket_count + 1);
+  }
   [[nodiscard]] bool covers_router(size_t index) const { return router_index.value_or(index) == index; }
   [[nodiscard]] bool covers_family(RouteFamily value) const { return family.value_or(value) == value; }
 };

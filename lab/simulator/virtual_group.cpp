@@ -79,6 +79,7 @@ ServerOptions VirtualGroup::make_server_options(const SimulationPlan& plan, size
   if (index < settings.seed_bids.size()) options.seed_bid = SeedBid::parse(settings.seed_bids[index]).value();
   if (settings.max_channels) options.max_channels = static_cast<uint32_t>(*settings.max_channels);
   if (settings.max_buffer_mib) options.max_buffer_bytes = *settings.max_buffer_mib << 20;
+  if (settings.has_shared_hosts) options.host = get_gateway_host(index).get_address().to_string();
   if (plan.idle_timeout) options.idle_timeout = *plan.idle_timeout;
   if (plan.max_term_datagram_count) options.max_term_datagram_count = *plan.max_term_datagram_count;
   if (plan.configure_server) plan.configure_server(options);

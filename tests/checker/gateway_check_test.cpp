@@ -122,6 +122,14 @@ TEST_F(GatewayCheck, ExcusesNoPacketThatPassedAPartlyFailedLink) {
   EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
 }
 
+TEST_F(GatewayCheck, TakesAnOutageAsOpenOnlyInTheLatestRecord) {
+  record_event(PacketRouted{2, GatewayId{}});
+  events_.push_back({10s, 0, OutageListed{11s, shard, /*is_open=*/1}});
+  EXPECT_EQ(check_events({.lost_count = 2}), Violations{});
+  move_shard(StateSource::handover);
+  EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
+}
+
 TEST_F(GatewayCheck, ExcusesAPacketWithoutARouteOnlyInAListedOutage) {
   record_event(PacketRouted{1, GatewayId{}});
   EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
