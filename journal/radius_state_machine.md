@@ -60,7 +60,8 @@ on OpenSSL's MD5, against 167 for the wrapper, with a table of 60 attributes. RF
 
 ## Wrong guesses
 
-- The retry of a waiting session had the priority of all retries. Behind 6,000 ignored offline subscribers it got no request within 120 s.
+- The retry of a waiting session had the priority of all retries. Behind 6,000 ignored offline subscribers it got no request within 120 s,
+  and with the priority of periodic requests after 117 s. Such retries have a quarter of the requests to themselves.
 - The seeded test first demanded that no Start of a removed subscriber follows its successor's. Bytes that are counted late make that
   impossible.
 

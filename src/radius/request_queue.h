@@ -10,7 +10,8 @@
 
 namespace stackbond::radius {
 
-enum class Priority : uint8_t { urgent, periodic, retry };
+// A session waits for the result of an awaited_retry.
+enum class Priority : uint8_t { urgent, periodic, awaited_retry, retry };
 
 // When a request is due.
 struct Demand {
@@ -22,15 +23,15 @@ struct Demand {
   }
 };
 
-// The keys whose request is due. Urgent ones precede periodic ones. Retries get a quarter of the requests, and what the
-// others leave, so subscribers that a server ignores delay nobody else.
+// The keys whose request is due. Urgent ones precede periodic ones. Each kind of retry gets a quarter of the requests,
+// and what the others leave, so subscribers that a server ignores delay nobody else.
 template <typename Key>
 class RequestQueue {
  public:
-  // A key that is queued already only rises in priority.
+  // A key that is queued with another priority moves.
   void push_key(Key key, Priority priority) {
     const auto [entry, is_new] = priorities_.try_emplace(key, priority);
-    if (!is_new && entry->second <= priority) return;
+    if (!is_new && entry->second == priority) return;
     entry->second = priority;
     get_queue(priority).push_back(key);
   }
@@ -65,13 +66,16 @@ class RequestQueue {
   std::deque<Key>& get_queue(Priority priority) { return queues_.at(static_cast<size_t>(priority)); }
 
   Priority select_priority() {
-    if (request_count_ % 4 == 3 && !get_queue(Priority::retry).empty()) return Priority::retry;
-    if (!get_queue(Priority::urgent).empty()) return Priority::urgent;
-    return get_queue(Priority::periodic).empty() ? Priority::retry : Priority::periodic;
+    using enum Priority;
+    constexpr std::array turns{urgent, awaited_retry, urgent, retry};
+    for (const Priority priority : {turns.at(request_count_ % turns.size()), urgent, periodic, awaited_retry}) {
+      if (!get_queue(priority).empty()) return priority;
+    }
+    return retry;
   }
 
   // An element counts only in the queue of its entry in priorities_.
-  std::array<std::deque<Key>, 3> queues_;
+  std::array<std::deque<Key>, 4> queues_;
   absl::flat_hash_map<Key, Priority> priorities_;
   uint64_t request_count_ = 0;
   TimePoint next_request_time_ = distant_past;

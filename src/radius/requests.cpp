@@ -30,16 +30,16 @@ void add_usage_attributes(const std::string& direction, uint64_t byte_count, uin
 // A server may derive a session's identity from Class, so each record gets the values that fit into the Stop.
 // `request` must have all of its attributes that are text.
 void add_class_attributes(const AccountingSession& session, Packet& request) {
-  constexpr size_t attribute_header_size = 2;
+  constexpr size_t type_and_length_size = 2;
   // The packet's header, NAS-IPv6-Address, Framed-IPv6-Prefix and 12 attributes of 32 bits.
   size_t stop_size = 20 + 18 + 20 + 12 * 6;
   if (session.has_port_attributes()) stop_size += 6;
   for (const char* name : {"NAS-Identifier", "User-Name", "Calling-Station-Id", "Acct-Session-Id"}) {
     if (const std::optional<std::string> value = request.find_value(name))
-      stop_size += attribute_header_size + value->size();
+      stop_size += type_and_length_size + value->size();
   }
   for (const std::string& value : session.classes()) {
-    stop_size += attribute_header_size + (value.size() - std::string_view("0x").size()) / 2;
+    stop_size += type_and_length_size + (value.size() - std::string_view("0x").size()) / 2;
     if (stop_size > max_packet_size) return;
     request.attributes.push_back({"Class", value});
   }

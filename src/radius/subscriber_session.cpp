@@ -120,9 +120,8 @@ Demand SubscriberSession::get_demand(Function function) const {
     case Function::authorization:
       if (request_ || find_current() == nullptr || context_.options.authorization_servers.empty()) return {};
       if (!find_waiting_time()) return next_request_;
-      // The request for which a session waits rises by one priority.
       return {next_request_.due_time,
-              next_request_.priority == Priority::retry ? Priority::periodic : Priority::urgent};
+              next_request_.priority == Priority::retry ? Priority::awaited_retry : Priority::urgent};
     case Function::usage:
       return context_.has_accounts ? select_earliest(&SubscriberAccount::get_update_demand).second : Demand();
     case Function::accounting:

@@ -111,6 +111,20 @@ TEST_F(LeaderTest, NoStartPrecedesItsAnswerHoweverLongTheOutageLasts) {
   EXPECT_THAT(events_, ElementsAre("accept", "start", "stop", "start"));
 }
 
+TEST_F(LeaderTest, AWaitingSessionOvertakesTheRequestsAboutIgnoredSubscribers) {
+  std::vector<SubscriberChange> changes(3000, {.public_key = Key{4}});
+  for (size_t index = 0; index < changes.size(); ++index) changes[index].name = fmt::format("other{}", index);
+  add_subscribers(ledger, changes);
+  ignores_request = [](const Packet& request) { return request.code == Code::access_request; };
+  start_leader();
+  run_events(1s);
+  connect_site(7);
+  run_events(15s);
+  ignores_request = [](const Packet& request) { return request.find_value("User-Name") != "farm"; };
+  run_events(20s);
+  EXPECT_THAT(events_, Contains("start"));
+}
+
 TEST_F(LeaderTest, EachSessionKeepsTheClassOfItsOwnAnswerDuringAnAccountingOutage) {
   set_silence(accounting_port, true);
   std::vector<std::string> classes;
