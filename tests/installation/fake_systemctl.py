@@ -50,7 +50,7 @@ class Service:
         for key, parent in (("StateDirectory", "/var/lib"), ("RuntimeDirectory", "/run")):
             for name in self.settings[key]:
                 Path(parent, name).mkdir(mode=0o700, exist_ok=True)
-                shutil.chown(Path(parent, name), self.settings["User"][0])
+                shutil.chown(Path(parent, name), (self.settings["User"] or ["root"])[0])
 
     def run_once(self, notifications: socket.socket, ready_descriptor: int) -> int:
         self.run_commands("ExecStartPre")
