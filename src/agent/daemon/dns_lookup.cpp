@@ -89,9 +89,9 @@ bool DnsLookup::is_complete() const { return queries_[0].status && queries_[1].s
 
 std::optional<std::vector<IpAddress>> DnsLookup::get_addresses(bool is_ipv4) const {
   const Query& query = queries_[is_ipv4 ? 1 : 0];
-  const bool has_no_record =
-      query.status == ARES_SUCCESS || query.status == ARES_ENODATA || query.status == ARES_ENOTFOUND;
-  if (query.addresses.empty() && (!has_no_record || queries_[is_ipv4 ? 0 : 1].addresses.empty())) return std::nullopt;
+  constexpr std::array answer_statuses{ARES_SUCCESS, ARES_ENODATA, ARES_ENOTFOUND};
+  const bool is_answered = query.status && std::ranges::count(answer_statuses, *query.status) > 0;
+  if (query.addresses.empty() && (!is_answered || queries_[is_ipv4 ? 0 : 1].addresses.empty())) return std::nullopt;
   return query.addresses;
 }
 

@@ -20,7 +20,7 @@ bool ServerAddressBook::set_addresses(const std::string& source, bool is_ipv4, s
   // An AAAA record may have an IPv4-mapped address.
   std::erase_if(addresses, [=](const SocketAddress& entry) { return entry.address.is_ipv4() != is_ipv4; });
   std::ranges::sort(addresses);
-  addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
+  addresses.erase(std::unique(addresses.begin(), addresses.end()), addresses.end());
   addresses.resize(std::min(addresses.size(), max_address_count));
   const auto previous = std::ranges::find(answers_, source, &Answer::source);
   if (previous != answers_.end()) {
