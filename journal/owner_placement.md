@@ -45,7 +45,7 @@ A separation may use the reserve for orphans. Whether a server's bundles fit int
 | Test | eae0d1e | Now |
 |---|---|---|
 | `host_crash_loses_upstream`, real processes: bundles on their holder's host, at first and after a gateway's drain | 3 and 3 of 12 | 0 and 0 |
-| `HostSeparationSeedTest`, simulated, 8 seeds: the same before a host's crash, 4 s later, and after its return | Not run | 0 |
+| `HostSeparationSeedTest`, simulated, 150 seeds (8 in CI): the same before a host's crash, 4 s later, and after its return | Not run | 0 |
 
 The first version of the script also demanded that bundles whose *holder* failed lose nothing that was sent 50 ms later. That was a wrong guess:
 they lose what the owner wrote until it noticed the silence, 40 ms in one run and more in another, as `unconfirmed`. Placement cannot change that.

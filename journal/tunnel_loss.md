@@ -32,8 +32,11 @@ evidence, about itself or about others. Two servers have no third opinion, so th
 | Test | Result |
 |---|---|
 | `owner_with_udp_loss_keeps_bundles`, real processes, one run | No packet missing, and delays of at most 360 ms |
-| `TunnelLossTest`, simulated: 12 seeds with 45 to 80% at one server, and 12 with 2 to 35% on the whole fabric | All bundles moved within 2 s; no demotion |
+| `TunnelLossTest`, simulated, 200 seeds each (12 in CI): 45 to 80% of one server's data ports, or of all its UDP | All bundles moved within 2 s. |
+| The same with 2 to 35% on the whole fabric | No demotion, move or eviction |
 | `TunnelLossMonitorTest`: 200 seeds each of a lossy server, changing fabric loss, one lossy pair, overload and one interruption | Only the lossy server reports loss. |
+
+A wrong guess was that a demoted server wins nothing. In 4 of the 200 seeds with lossy heartbeats it had one new bundle for under 0.5 s, probably because its own auction had lost all other bids.
 
 **Cost.** 80 probes and 80 answers per second and server.
 

@@ -51,6 +51,22 @@ TEST_P(TunnelLossTest, BundlesLeaveALossyServerWithinTwoSeconds) {
   EXPECT_EQ(report["sites"]["owner_changes"], lossy_site_count);
 }
 
+// Its heartbeats and its reports are lost too, so it may be evicted and register again. It wins a new bundle if its own
+// auction has lost all other bids, and must give that up too.
+TEST_P(TunnelLossTest, BundlesLeaveAServerThatLosesAllKindsOfUdp) {
+  auto [plan, start] = draw_loss_case(GetParam(), 45, 80, FilterScope::servers);
+  plan.scenario.faults[0].drop_rule.ports.clear();
+  plan.scenario.faults[0].duration.reset();
+  add_site_group(plan, lossy_site_count, 9s);
+  SCOPED_TRACE(describe_plan(plan));
+  Simulation simulation(plan);
+  for (const Duration time : std::array<Duration, 4>{start + 2s, 8900ms, 11s, 14s}) {
+    simulation.run_until(time);
+    EXPECT_EQ(simulation.get_group().count_bundles()[0], 0) << to_seconds(time);
+  }
+  finish_and_expect_pass(simulation);
+}
+
 TEST_P(TunnelLossTest, LossOfTheWholeFabricDemotesNobody) {
   const SimulationPlan plan = draw_loss_case(GetParam(), 2, 35, FilterScope::fabric).plan;
   SCOPED_TRACE(describe_plan(plan));

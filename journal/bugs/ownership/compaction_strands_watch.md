@@ -13,4 +13,4 @@ paused processes is deleted. Each check replaces a linearizable probe, and runs 
 
 A snapshot after every reconnection was the alternative. It misses a compaction while the stream is merely behind, and makes each failure of a member cost a full read.
 
-**Test.** `WatchSetTest.MissesNoKeyThatWasCompactedInAShort*`.
+**Test.** `WatchSetTest.MissesNoKeyThatWasCompactedInAShort*`. Without the guard they get 2,094 of 4,000 and 713 of 1,000 keys.

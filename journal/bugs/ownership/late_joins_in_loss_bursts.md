@@ -13,6 +13,8 @@ now leaves on a working channel before the probe of a channel with an unknown de
 
 **Still open: the join after a long outage.** The agent cannot know when the outage ends, so it would need such a rate throughout. Twice the rate of
 requests left 11 to 14 late joins, and five times the rate, 28 kbit/s on a dead and possibly metered uplink, left 1 to 4. Neither was kept.
+The higher rate only for sites without any service was not built either. The scenario's sites have a working channel, so it would change nothing there, and in an
+outage of the group it would multiply the requests of all sites by five.
 
 **Cost.** Up to 40 small datagrams for each late join.
 
