@@ -45,9 +45,25 @@ class LinkOutageTest : public OutageTest, public testing::WithParamInterface<uin
 
 TEST_P(LinkOutageTest, DeadLinkToOneRouterIsListedUntilItReturns) {
   const TimePoint start_time = group.now;
+  first.core_port.sessionless_router_index = GetParam();
   fail_links(first, {GetParam()}, 5s);
   expect_outage(start_time, 5s, 5050ms);
   EXPECT_EQ(group.read_shard().holder_id(), 1);
+}
+
+TEST_P(LinkOutageTest, ShardLeavesARouterThatKeepsItsSessionAndDropsThePackets) {
+  const TimePoint start_time = group.now;
+  first.core_port.failed_router_indexes = {GetParam()};
+  expect_outage(start_time, 300ms, 500ms);
+  EXPECT_EQ(group.read_shard().holder_id(), 2);
+}
+
+TEST_P(LinkOutageTest, RouterThatIsSilentForAllMovesNoShardToARestartedGateway) {
+  first.core_port.failed_router_indexes = {GetParam()};
+  second.gateway.reset();
+  start_gateway(2).core_port.failed_router_indexes = {GetParam()};
+  group.run_for(10s);
+  EXPECT_THAT(group.take_transcript(), testing::Not(testing::Contains("2 holder")));
 }
 
 TEST_P(LinkOutageTest, ShortInterruptionIsListed) {

@@ -112,7 +112,7 @@ class PathModel : public PathFixture {
     const std::vector<ProbeGap> gaps = take_gaps();
     ASSERT_FALSE(gaps.empty());
     EXPECT_GE(gaps.front().start_time, start_time_ - (fault.member_count > 1 ? FlowSweep::max_detection_time : 225ms));
-    EXPECT_LE(gaps.back().end_time, end_time + 225ms);
+    EXPECT_LE(gaps.back().end_time, end_time + (fault.member_count > 1 ? 350ms : 225ms));
     EXPECT_LE(gaps.back().start_time, start_time_);
     EXPECT_GE(gaps.back().end_time, end_time);
   }

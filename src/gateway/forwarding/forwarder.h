@@ -85,7 +85,6 @@ class Forwarder {
   TimePoint poll(TimePoint now);
 
   PathMonitor& get_path_monitor() { return path_; }
-  [[nodiscard]] TimePoint get_last_probe_return_time() const { return path_.get_last_return_time(); }
   [[nodiscard]] TimePoint get_last_trunk_message_time() const { return last_trunk_message_time_; }
   [[nodiscard]] size_t get_trunk_count() const { return trunks_.size(); }
   // An owner sends a heartbeat only after the previous one was answered, so a trunk that is slow in either direction

@@ -20,6 +20,13 @@ std::vector<RouterPath> make_router_paths(const CorePort& core_port) {
 
 constexpr bool is_failure(PathState state) { return state == PathState::down || state == PathState::unrouted; }
 
+// Requires that the router has a BGP session, so that it sends packets here.
+bool is_lossy_router(const RouterPath& ipv4, const RouterPath& ipv6) {
+  if (ipv4.has_silent_flows() || (is_failure(ipv4.get_state()) && !ipv4.is_working())) return true;
+  // After a failure of the whole link, either family can be the first to show it.
+  return !ipv4.is_suspected() && (ipv6.has_silent_flows() || ipv6.get_state() == PathState::down);
+}
+
 management::PathStatus::State to_reported_state(PathState state) {
   switch (state) {
     case PathState::down:
@@ -59,8 +66,11 @@ bool PathMonitor::handle_packet(ByteView packet) {
   const ProbeLabel label = ProbeLabel::decode(probe->number);
   if (probe->token == writer_.get_token()) {
     record_return(shard_id, label, /*is_forwarded=*/false);
-  } else if ((label.kind == ProbeKind::block || label.kind == ProbeKind::prefix) &&
-             foreign_probes_.size() < max_foreign_probe_count) {
+    return true;
+  }
+  // Where some flows are dead, the arrival of a probe says nothing about the packets.
+  if ((label.kind == ProbeKind::block || label.kind == ProbeKind::prefix) &&
+      foreign_probes_.size() < max_foreign_probe_count && std::ranges::none_of(paths_, &RouterPath::has_silent_flows)) {
     foreign_probes_.push_back({shard_id, probe->token, probe->number});
   }
   return true;
@@ -203,63 +213,49 @@ bool PathMonitor::holds_shard() const {
   return std::ranges::any_of(shards_, [](const auto& entry) { return entry.second.is_held(); });
 }
 
-bool PathMonitor::has_forwarded_probes(size_t path_number) const {
+bool PathMonitor::has_forwarded_probes(const RouterPath& path) const {
+  if (!is_failure(path.get_state())) return false;
+  const size_t path_number = get_path_number(path.get_label());
   return std::ranges::any_of(
       shards_, [&](const auto& entry) { return entry.second.is_held() && entry.second.has_arrivals(path_number); });
 }
 
-// A router without this thread's IPv6 routes sends the packets to another gateway, so that is a fault only if no router
-// has them. One that drops IPv6 probes on the link, or some flows, loses packets.
+// A router without this thread's routes sends the packets to another gateway, so that is a fault only if no router has
+// them.
 void PathMonitor::update_qualities() {
-  const bool is_holder = holds_shard();
-  bool has_ipv4 = false;
-  bool has_ipv6 = false;
-  bool has_lossy_router = false;
-  bool has_forwarder = false;
-  bool has_stable_ipv4 = false;
-  bool has_stable_ipv6 = false;
-  bool has_suspected_router = false;
-  bool has_lasting_ipv4 = false;
-  bool has_lasting_ipv6 = false;
-  has_failed_ = true;
-  for (size_t number = 0; number < paths_.size(); number += 2) {
-    const RouterPath& ipv4 = paths_[number];
-    const RouterPath& ipv6 = paths_[number + 1];
-    const PathState ipv4_state = ipv4.get_state();
-    const PathState ipv6_state = ipv6.get_state();
-    const bool needs_forwarder = is_failure(ipv4_state) && has_forwarded_probes(number);
-    has_failed_ = has_failed_ && is_failure(ipv4_state) && !needs_forwarder;
-    if (ipv4.lacks_default_route()) continue;
-    has_forwarder = has_forwarder || needs_forwarder;
-    if (!ipv4.has_lasting_failure(is_holder)) {
-      has_lasting_ipv4 = true;
-      has_lasting_ipv6 = has_lasting_ipv6 || !ipv6.has_lasting_failure(is_holder);
+  const auto is_any_router = [this](const auto& predicate) {
+    for (size_t number = 0; number < paths_.size(); number += 2) {
+      if (!paths_[number].lacks_default_route() && predicate(paths_[number], paths_[number + 1])) return true;
     }
-    if (is_failure(ipv4_state)) continue;
-    has_ipv4 = true;
-    has_ipv6 = has_ipv6 || !is_failure(ipv6_state);
-    // After a failure of the whole link, either family can be the first to show it.
-    if (!ipv4.is_suspected() || ipv4_state == PathState::partial) {
-      has_lossy_router = has_lossy_router || ipv4_state == PathState::partial || ipv6_state == PathState::partial ||
-                         ipv6_state == PathState::down;
-    }
-    if (!ipv4.is_stable()) continue;
-    has_stable_ipv4 = true;
-    has_stable_ipv6 = has_stable_ipv6 || ipv6.is_stable() || !ipv6.get_primary_target();
-    has_suspected_router = has_suspected_router || ipv4.is_suspected() || ipv6.is_suspected();
-  }
-  const auto to_quality = [&](bool is_working, bool is_complete) {
-    if (!is_working) return PathQuality::none;
-    return is_complete && !has_lossy_router ? PathQuality::full : PathQuality::degraded;
+    return false;
   };
-  quality_ = to_quality(has_ipv4, has_ipv6);
-  stable_quality_ = to_quality(has_stable_ipv4, has_stable_ipv6 && !has_suspected_router);
-  lasting_quality_ = to_quality(has_lasting_ipv4, has_lasting_ipv6);
-  if (has_forwarder) {
-    quality_ = std::max(quality_, PathQuality::degraded);
-    lasting_quality_ = std::max(lasting_quality_, PathQuality::degraded);
-  }
-  lacks_ipv6_ = has_ipv4 && !has_ipv6;
+  const bool has_lossy_router = is_any_router(is_lossy_router);
+  const auto rate_paths = [&](const auto& is_working) {
+    if (!is_any_router([&](const RouterPath& ipv4, const RouterPath& /*ipv6*/) { return is_working(ipv4); }))
+      return PathQuality::none;
+    const bool has_both = is_any_router(
+        [&](const RouterPath& ipv4, const RouterPath& ipv6) { return is_working(ipv4) && is_working(ipv6); });
+    return has_both ? PathQuality::full : PathQuality::degraded;
+  };
+  const PathQuality current = rate_paths([](const RouterPath& path) { return !is_failure(path.get_state()); });
+  const PathQuality stable = rate_paths([](const RouterPath& path) {
+    return path.is_stable() || (!path.get_label().is_ipv4 && !path.get_primary_target());
+  });
+  const PathQuality lasting =
+      rate_paths([is_holder = holds_shard()](const RouterPath& path) { return !path.has_lasting_failure(is_holder); });
+  const bool has_suspected_router = is_any_router(
+      [](const RouterPath& ipv4, const RouterPath& ipv6) { return ipv4.is_suspected() || ipv6.is_suspected(); });
+  const bool has_forwarder =
+      is_any_router([this](const RouterPath& ipv4, const RouterPath& /*ipv6*/) { return has_forwarded_probes(ipv4); });
+  const PathQuality minimum = has_forwarder ? PathQuality::degraded : PathQuality::none;
+  const PathQuality maximum = has_lossy_router ? PathQuality::degraded : PathQuality::full;
+  quality_ = std::clamp(current, minimum, maximum);
+  stable_quality_ = std::min(stable, has_suspected_router ? PathQuality::degraded : maximum);
+  lasting_quality_ = std::clamp(lasting, minimum, maximum);
+  lacks_ipv6_ = current == PathQuality::degraded;
+  has_failed_ = std::ranges::all_of(paths_, [this](const RouterPath& path) {
+    return !path.get_label().is_ipv4 || (is_failure(path.get_state()) && !has_forwarded_probes(path));
+  });
 }
 
 RouteReturns PathMonitor::get_route_returns(ShardId shard_id, uint32_t router_index) const {

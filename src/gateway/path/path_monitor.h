@@ -80,7 +80,8 @@ class PathMonitor {
   void write_prefix_probes(TimePoint now);
   void update_qualities();
   [[nodiscard]] bool holds_shard() const;
-  [[nodiscard]] bool has_forwarded_probes(size_t path_number) const;
+  // Returns whether the probes of a held shard arrive on a failed `path` through another gateway.
+  [[nodiscard]] bool has_forwarded_probes(const RouterPath& path) const;
 
   CorePort& core_port_;
   ProbeWriter writer_;

@@ -28,7 +28,7 @@ enum class PathState : uint8_t {
 enum class PathQuality : uint8_t {
   // No router carries IPv4.
   none,
-  // IPv6 fails, a router that carries IPv4 drops some flows, or packets arrive only through another gateway.
+  // IPv6 fails, a router with a BGP session drops some or all flows, or packets arrive only through another gateway.
   degraded,
   full,
 };

@@ -76,8 +76,7 @@ void RouterPath::write_probes(uint64_t round, const std::optional<IpAddress>& id
   const bool has_route = primary_.has_ever_returned() && !primary_.has_failed();
   const ProbeSeries& control = has_route ? primary_ : link_;
   if (!control.has_ever_returned() || control.get_silent_round_count() > 0) return;
-  sweep_.count_losses(control);
-  if (needs_sweep || is_background_round || sweep_.has_unanswered_port()) sweep_.add_port();
+  sweep_.advance_round(control, needs_sweep || is_background_round);
   ProbeTarget target = has_route ? primary_target_.value() : link_target_.value();
   target.label.flow = control.get_flow();
   sweep_.write_probes(target, writer);
