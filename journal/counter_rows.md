@@ -56,6 +56,12 @@ Each etcd cluster identifier has its own section, so no fold crosses a restore.
 If a gateway fails after it has handed out packets that no copy has, those may have come from the core or from another gateway, whose
 passed packets then look lost. The account takes the lower total. The difference lies in that gateway's listed outage.
 
+**Bytes that only the owner and the site have seen.** An owner that loses its memory before a surviving host has its count, and a site that loses
+its own before it reaches the next owner, leave the survivors the same input whether the last packets were sent or not. Billing them could overstate,
+and omitting them understates. Only an owner that waits for another host's answer before each packet would avoid that, at a round trip per packet, and the case would
+return when that host fails too. With every check on, 11 of 3,000 seeds from 800000001 had unbilled bytes. All had a site's power loss, an owner's crash or
+restart, and a gateway that was down or cut off. The checker exempts that combination only.
+
 A late row can explain an `unconfirmed` packet, so that count can fall. The metrics keep its maximum.
 
 ## Counts that no other host has

@@ -115,8 +115,8 @@ class SiteChecks {
     const LossBounds up =
         upstream_.compute_loss_bounds(context.time, allowance.is_settled, excuses.get_failover_intervals());
     check_counters(counters_.up, up, allowance, context);
-    usage_.finish(counters_.down, downstream_.get_matcher().get_byte_totals(), history, context);
-    usage_.finish(counters_.up, upstream_.get_matcher().get_byte_totals(), history, context);
+    usage_.finish(counters_.down, downstream_.get_matcher().get_byte_totals(), has_lost_power, history, context);
+    usage_.finish(counters_.up, upstream_.get_matcher().get_byte_totals(), has_lost_power, history, context);
     upstream_.discard_early_skips(counters_.up.policed_count, rate_plan_.get_excesses());
     upstream_.finish(allowance.allows_uncounted_deliveries ? UINT64_MAX : counters_.up.unconfirmed_count,
                      list_gateway_failures(history, intervals), context);

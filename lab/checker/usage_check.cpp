@@ -23,6 +23,15 @@ bool has_recent_fault_change(const DeploymentHistory& history, Duration time) {
          std::ranges::any_of(history.outages, [&](const auto& entry) { return entry.second.overlaps(recent); });
 }
 
+// An owner's last counts end with it if the holder does not get them, or fails too. Only the site then has them.
+bool may_lose_owner_counts(const DeploymentHistory& history) {
+  return std::ranges::any_of(history.server_impairments, [&](const auto& server) {
+    const Interval interval{server.second.begin - usage_delay, server.second.end};
+    return std::ranges::any_of(history.gateway_impairments,
+                               [&](const auto& gateway) { return gateway.second.overlaps(interval); });
+  });
+}
+
 }  // namespace
 
 void UsageCheck::handle_event(const UsageRead& event, const CheckContext& context) {
@@ -30,20 +39,19 @@ void UsageCheck::handle_event(const UsageRead& event, const CheckContext& contex
   if (is_lower(event, earlier)) decreases_[event.direction].push_back({context.time, earlier, event});
 }
 
-void UsageCheck::finish(const CountersRead& counters, const ByteTotals& bytes, const DeploymentHistory& history,
-                        const CheckContext& context) const {
+void UsageCheck::finish(const CountersRead& counters, const ByteTotals& bytes, bool has_lost_power,
+                        const DeploymentHistory& history, const CheckContext& context) const {
   const std::string_view direction = get_name(counters.direction);
   if (counters.billed_bytes > bytes.sent) {
     context.report_violation(ViolationKind::overbilled_bytes, counters.billed_bytes - bytes.sent,
                              "{} bytes are billed {}, but only {} were sent", counters.billed_bytes, direction,
                              bytes.sent);
   }
-  const bool has_fault = !history.server_impairments.empty() || !history.gateway_impairments.empty();
-  if (has_fault && !is_usage_judged_after_faults) return;
   // An upstream packet that a failed holder wrote and never confirmed is `unconfirmed`, and not billed.
   const uint64_t unconfirmed_bytes =
       counters.direction == Direction::up ? counters.unconfirmed_count * max_packet_size : 0;
-  if (counters.billed_bytes + unconfirmed_bytes < bytes.received && !has_recent_fault_change(history, context.time)) {
+  if (counters.billed_bytes + unconfirmed_bytes < bytes.received &&
+      !(has_lost_power && may_lose_owner_counts(history)) && !has_recent_fault_change(history, context.time)) {
     context.report_violation(ViolationKind::unbilled_bytes, bytes.received - counters.billed_bytes,
                              "{} bytes are billed {}, but {} were received", counters.billed_bytes, direction,
                              bytes.received);

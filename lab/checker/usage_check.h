@@ -4,17 +4,13 @@
 
 namespace stackbond::lab {
 
-// The gateways' counters do not meet the lower bound of the billed bytes, nor keep their figures, after some faults
-// (docs/known-issues.md). While this is false, those two checks apply only to runs without a fault of a daemon.
-inline constexpr bool is_usage_judged_after_faults = false;
-
 // Holds the usage that an operator reads against the bytes of one site.
 class UsageCheck {
  public:
   void handle_event(const UsageRead& event, const CheckContext& context);
   // `counters` were read after the drain. Checks that received <= billed <= sent, and that no figure has fallen.
-  void finish(const CountersRead& counters, const ByteTotals& bytes, const DeploymentHistory& history,
-              const CheckContext& context) const;
+  void finish(const CountersRead& counters, const ByteTotals& bytes, bool has_lost_power,
+              const DeploymentHistory& history, const CheckContext& context) const;
 
  private:
   struct Decrease {

@@ -195,7 +195,8 @@ void Simulation::monitor_servers() {
   }
 }
 
-// An answer counts if its gateway was the shard's holder from the query until the response.
+// An answer counts if its gateway was the shard's holder from the query until the response. Of two concurrent
+// queries either may have been answered first, so only the earlier response counts.
 void Simulation::monitor_usage() {
   events_.schedule_after(monitor_interval, [this] { monitor_usage(); });
   std::map<ShardId, management::Request> requests;
@@ -206,12 +207,13 @@ void Simulation::monitor_usage() {
   for (const auto& [shard_id, request] : requests) {
     const ledger::ShardRecord record = group_.read_shard_record(shard_id);
     if (record.holder_id() == 0 || !group_.gateways.at(record.holder_id() - 1).is_running()) continue;
-    group_.query_process(get_gateway_host(record.holder_id() - 1), request,
-                         [this, id = shard_id, tenure = record.tenure()](const auto& response) {
-                           if (!response || group_.read_shard_record(id).tenure() != tenure) return;
-                           for (const auto& bundle : response->bundle_counters())
-                             record_usage(bundle, get_elapsed_time(), *this);
-                         });
+    group_.query_process(
+        get_gateway_host(record.holder_id() - 1), request,
+        [this, id = shard_id, tenure = record.tenure(), query_time = get_elapsed_time()](const auto& response) {
+          if (!response || group_.read_shard_record(id).tenure() != tenure || query_time < usage_times_[id]) return;
+          usage_times_[id] = get_elapsed_time();
+          for (const auto& bundle : response->bundle_counters()) record_usage(bundle, get_elapsed_time(), *this);
+        });
   }
 }
 

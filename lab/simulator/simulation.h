@@ -69,6 +69,8 @@ class Simulation final : private CorePort, private EventSink {
   std::vector<DeploymentState> states_;
   // The latest status of each server process, by server index and start count.
   std::map<std::pair<size_t, uint64_t>, management::ServerStatus> server_statuses_;
+  // When each shard's latest usage arrived.
+  std::map<ShardId, Duration> usage_times_;
 };
 
 }  // namespace stackbond::lab
