@@ -47,6 +47,7 @@ Each etcd cluster identifier has its own section, so no fold crosses a restore.
   handover's successor had failed. It now applies only after a handover.
 - That offset was matched by the tenure index alone. The property test found at seeds 87 and 257 that a fold then changed a figure, because it also reached the
   rows of another generation.
+- The limit of 8 terms folded a failed holder's term and left its gateway row, whose queue then counted again. They are folded together.
 - Between two reports of the site, a failed term's uncopied deliveries hid what a later owner had never sent (seed 800001200). An owner now records how many
   packets it has sent.
 - The gateway's own queue counted as `pending`, which a released bundle shows as `unconfirmed`. It is a separate figure.

@@ -232,11 +232,16 @@ void Account::limit_rows(Generation generation, Incarnation process) {
   if (section == sections_.end()) return;
   const std::vector<TermRow>& terms = section->terms;
   const std::vector<GatewayRow>& gateways = section->gateways;
-  const bool has_excess_gateways = gateways.size() + section->receipts.size() > max_gateway_row_count;
-  if (terms.size() <= max_term_count && !has_excess_gateways) return;
-  fold_rows(generation,
-            has_excess_gateways && !gateways.empty() ? gateways[gateways.size() / 2].key.tenure_index + 1 : 0,
-            terms.size() > max_term_count ? terms[terms.size() - max_term_count].key : Term(), process);
+  uint64_t end_index = 0;
+  if (!gateways.empty() && gateways.size() + section->receipts.size() > max_gateway_row_count)
+    end_index = gateways[gateways.size() / 2].key.tenure_index + 1;
+  const size_t excess_count = subtract_saturated(terms.size(), max_term_count);
+  // A failed holder's term is folded together with the rows that it corrects.
+  for (const TermRow& term : std::span(terms).first(excess_count)) {
+    if (!term.holder.is_final) end_index = std::max(end_index, term.holder.writer.tenure_index + 1);
+  }
+  if (end_index > 0 || excess_count > 0)
+    fold_rows(generation, end_index, excess_count > 0 ? terms[excess_count].key : Term(), process);
 }
 
 std::span<const TermRow> Account::get_terms(Generation generation) const {

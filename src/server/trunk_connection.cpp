@@ -6,7 +6,7 @@ namespace {
 constexpr int connect_timeout_tick_count = 2 * TrunkConnection::unreachable_tick_count;
 // The address quarantine relies on this bound by the clock.
 constexpr Duration max_silence = 10s;
-// Less credit than this waits for other records.
+// Less credit than this waits for other records, or for the next heartbeat.
 constexpr uint64_t min_credit_bytes = trunk::min_window_size / 4;
 // A gateway confirms upstream packets after its batching delays, which are half of this.
 constexpr Duration suspicion_delay = timing::heartbeat_interval / 2;
@@ -66,7 +66,10 @@ bool TrunkConnection::handle_tick(TimePoint now) {
       now - last_receive_time_ > max_silence) {
     return false;
   }
-  if (is_established_ && unanswered_tick_count_++ == 0) stream_.send_message({});
+  if (!is_established_) return true;
+  if (std::exchange(credited_bytes_, handled_bytes_) != handled_bytes_)
+    stream_.send_message(trunk::OwnerRecords::encode_message(trunk::Credit{handled_bytes_}));
+  if (unanswered_tick_count_++ == 0) stream_.send_message({});
   return true;
 }
 

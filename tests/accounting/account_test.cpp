@@ -123,6 +123,16 @@ TEST(AccountTest, RowsStayBoundedUnderEndlessFailovers) {
   EXPECT_EQ(count_explained_packets(account), 2000);
 }
 
+TEST(AccountTest, LimitOfTheRowsKeepsWhatAFailedHolderHasHandedOut) {
+  Account account = make_account({make_term(1, {.writer = first_holder}, {.received_count = 15, .is_final = true})},
+                                 {{.key = first_holder, .entered_count = 24}});
+  for (uint32_t epoch = 2; epoch < 30; ++epoch) {
+    account.merge_term(first_generation, make_term(epoch, {.is_final = true, .writer = second_holder}));
+    account.limit_rows(first_generation, second_holder.process);
+    ASSERT_EQ(count_explained_packets(account), 24);
+  }
+}
+
 TEST(AccountTest, DecodesAnyInputWithoutFailing) {
   std::mt19937_64 random(1);
   const Bytes valid_bytes =

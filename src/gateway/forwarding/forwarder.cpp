@@ -226,6 +226,12 @@ size_t Forwarder::count_trunks_silent_since(TimePoint time) const {
   return std::ranges::count_if(trunks_, [&](const auto& entry) { return entry.second.heartbeat_time < time; });
 }
 
+TimePoint Forwarder::find_unhandled_time() const {
+  TimePoint time = no_deadline;
+  for (const auto& [stream_id, trunk] : trunks_) time = std::min(time, trunk.window.get_unhandled_time());
+  return time;
+}
+
 void Forwarder::fill_status(management::GatewayStatus& status) const {
   path_.fill_status(status);
   for (const auto& [stream_id, trunk] : trunks_) {

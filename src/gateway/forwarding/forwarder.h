@@ -90,6 +90,8 @@ class Forwarder {
   // An owner sends a heartbeat only after the previous one was answered, so a trunk that is slow in either direction
   // has an old one. Returns the number of trunks whose latest heartbeat arrived before `time`.
   [[nodiscard]] size_t count_trunks_silent_since(TimePoint time) const;
+  // Every owner has received what was sent to it before the result, which may be no_deadline.
+  [[nodiscard]] TimePoint find_unhandled_time() const;
   // Adds the trunks and the claimed bundles.
   void fill_status(management::GatewayStatus& status) const;
 

@@ -24,6 +24,10 @@ class TrunkWindow {
   void record_sent(uint64_t sent_bytes, bool is_limited, TimePoint now);
   void record_handled(uint64_t handled_bytes, TimePoint now);
 
+  // Returns when the oldest bytes were sent that the owner is not known to have, or no_deadline.
+  [[nodiscard]] TimePoint get_unhandled_time() const {
+    return transmissions_.empty() ? no_deadline : transmissions_.front().time;
+  }
   // Follows a smaller window only within about a second, because a stall of the owner says little about its rate.
   [[nodiscard]] size_t get_recent_size() const { return recent_size_; }
 

@@ -5,7 +5,6 @@
 namespace stackbond {
 namespace {
 
-constexpr Duration max_trunk_silence = 5 * timing::heartbeat_interval / 2;
 constexpr size_t max_replication_backlog_size = size_t{4} << 20;
 // A handover lasts as long as a ledger outage. The standby answers each keepalive, so neither side times out.
 constexpr Duration handover_keepalive_interval = 1s;
@@ -63,10 +62,9 @@ TimePoint StandbyLink::poll_replication() {
   }
   if (unanswered_heartbeat_count_ >= standby::max_unanswered_heartbeat_count) return next_heartbeat_time_;
   ++unanswered_heartbeat_count_;
-  // The packets that wait in a stalled trunk are in no owner's copy, and only the older ones are in the replica.
-  const bool has_stalled_trunk = context_.forwarder.count_trunks_silent_since(context_.now - max_trunk_silence) > 0;
+  // The packets that are on a trunk are in no owner's copy, and only the older ones are in the replica.
   const TimePoint accounted_time =
-      has_stalled_trunk ? std::min(shard_.accounted_time, context_.now - max_copy_age) : shard_.accounted_time;
+      std::min(shard_.accounted_time, std::max(context_.forwarder.find_unhandled_time(), context_.now - max_copy_age));
   writer_.append_record(
       standby::Heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()),
                          shard_.replicator.is_replica_complete(), !context_.is_draining && !context_.store.has_quorum(),
