@@ -24,6 +24,16 @@ BIRD and with FRR as the routers (`slow_bfd_prolongs_takeover`, real processes b
 Two routers pass a packet back and forth whenever the best route gets worse at both at once, until each has withdrawn it from the other. A
 better route causes no such loop. So a previous holder keeps its route until its successor's has won.
 
+A router that overrides the MED still prefers the previous holder, whose withdrawal then makes the best route worse. With FRR and a MED
+for each host, as the former manual asked, six drains and undrains lost 12 to 18 packets in each of three runs.
+
+| Option | Verdict |
+|---|---|
+| Announce the route with `NO_ADVERTISE` for 400 ms before its withdrawal | Chosen: no packet lost. The routers withdraw their copies from each other while each still has its own. Where the MED is kept, the route has lost by then, and nothing changes. |
+| Set that community from the handover on | Not built. Until the successor's route arrives, a router without sessions of its own would have no route. |
+| Withdraw from one router after another | Not built. It needs kernel tables for each router. |
+| Let the successor win by its AS path | It must return to the common length later, which is the same loop. |
+
 ## The sessions' state
 
 Each server and gateway asks BIRD's control socket twice a second, on a thread of its own, and `status` compares the BFD interval with the

@@ -45,6 +45,8 @@ struct GatewayOptions {
 // A prefix of a shard, and the takeover number of the tenure for which the gateway announces it.
 struct RankedRoute : IpPrefix {
   uint32_t takeover_number = 0;
+  // The gateway has handed the shard over.
+  bool is_retained = false;
 
   friend bool operator==(const RankedRoute&, const RankedRoute&) = default;
 };

@@ -146,13 +146,18 @@ TimePoint RouteAnnouncer::update(const std::vector<AnnouncedRoute>& routes, Time
     check_time_ = now;
     if (is_restoring) device_.bring_up(/*queue_length=*/1);
   }
-  if (!is_restoring && now < retry_time_ && routes == table_.routes && backup_routes == backup_table_.routes)
+  const bool has_ended_route = !ending_routes_.empty() && now >= ending_routes_.begin()->first;
+  if (!is_restoring && !has_ended_route && now < retry_time_ && routes == table_.routes &&
+      backup_routes == backup_table_.routes)
     return next_heartbeat_time_;
   try {
     if (now >= retry_time_ && retry_ipv6(now)) is_restoring = true;
     add_routes(table_, routes, is_restoring);
     add_routes(backup_table_, backup_routes, is_restoring);
+    const std::vector<AnnouncedRoute> ending_routes = update_ending_routes(routes, now);
+    add_routes(ending_table_, ending_routes, /*is_restoring=*/false);
     remove_other_routes(table_, routes);
+    remove_other_routes(ending_table_, ending_routes);
     remove_other_routes(backup_table_, backup_routes);
   } catch (const std::system_error& error) {
     // The device has just gone down. The next heartbeat reads that notification.
@@ -205,11 +210,22 @@ bool RouteAnnouncer::retry_ipv6(TimePoint now) {
   return true;
 }
 
+std::vector<AnnouncedRoute> RouteAnnouncer::update_ending_routes(const std::vector<AnnouncedRoute>& routes,
+                                                                 TimePoint now) {
+  ending_routes_.erase(ending_routes_.begin(), ending_routes_.upper_bound(now));
+  for (const AnnouncedRoute& route : subtract_routes(table_.routes, routes)) {
+    if (route.is_superseded) ending_routes_.emplace(now + ending_duration, route);
+  }
+  std::vector<AnnouncedRoute> ending_routes;
+  for (const auto& [end_time, route] : ending_routes_) ending_routes.push_back(route);
+  return ending_routes;
+}
+
 void RouteAnnouncer::add_routes(Table& table, const std::vector<AnnouncedRoute>& routes, bool is_restoring) {
   for (const AnnouncedRoute& route : is_restoring ? routes : subtract_routes(routes, table.routes)) {
     extend_watchdog();
     if (!try_add_route(table.netlink, device_.get_interface_index(), route)) {
-      if (lacks_ipv6()) continue;
+      if (retry_time_ != no_deadline) continue;
       retry_time_ = next_heartbeat_time_ + ipv6_test_interval;
       spdlog::warn("cannot announce IPv6 routes, because IPv6 is disabled: device={}", device_name_);
       continue;
@@ -223,7 +239,7 @@ void RouteAnnouncer::remove_other_routes(Table& table, const std::vector<Announc
   for (const AnnouncedRoute& route : subtract_routes(table.routes, routes)) {
     extend_watchdog();
     table.netlink.remove_route_with_metric(device_.get_interface_index(), route.prefix, route.metric);
-    read_notifications(1);
+    read_notifications(table.id == ending_table_id ? 0 : 1);
     spdlog::info("withdrew a route: prefix={} table={} metric={}", route.prefix.to_string(), table.id, route.metric);
   }
   table.routes = routes;

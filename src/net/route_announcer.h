@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <map>
 #include <vector>
 
 #include "base/time.h"
@@ -14,6 +15,8 @@ struct AnnouncedRoute {
   IpPrefix prefix;
   // The routing daemon announces it as the MED, so the routers prefer a lower one. At least 1.
   uint32_t metric = 1;
+  // Another host announces the prefix too, so the route ends by way of RouteAnnouncer::ending_table_id.
+  bool is_superseded = false;
 
   friend bool operator==(const AnnouncedRoute&, const AnnouncedRoute&) = default;
 };
@@ -27,6 +30,10 @@ class RouteAnnouncer {
   static constexpr uint8_t routing_table_id = 147;
   // The routing daemon announces the routes of this table with a lower preference.
   static constexpr uint8_t backup_table_id = 148;
+  // The routing daemon announces these with NO_ADVERTISE. If two routers prefer a route and lose it at once, each uses
+  // the other's copy for a moment, and packets loop. So they first get ending_duration to withdraw those copies.
+  static constexpr uint8_t ending_table_id = 149;
+  static constexpr Duration ending_duration = 400ms;
   static constexpr Duration watchdog_timeout = 500ms;
 
   // Forks the watchdog, so construct it before the process has allocated much memory. Throws std::system_error.
@@ -39,9 +46,6 @@ class RouteAnnouncer {
   // stays announced. A call that changes nothing is cheap. Throws std::system_error, also if the watchdog has ended.
   TimePoint update(const std::vector<AnnouncedRoute>& routes, TimePoint now,
                    const std::vector<AnnouncedRoute>& backup_routes = {});
-  // Returns whether the kernel has refused a route because IPv6 is disabled, and has not been seen to accept one since.
-  // That does not depend on the current prefixes.
-  [[nodiscard]] bool lacks_ipv6() const { return retry_time_ != no_deadline; }
   // If update() has restored routes since the previous call, returns the latest time at which none was missing.
   std::optional<TimePoint> take_route_loss() { return std::exchange(loss_time_, std::nullopt); }
 
@@ -63,6 +67,8 @@ class RouteAnnouncer {
   void read_notifications(int own_removal_count);
   // Returns whether the device accepts IPv6 routes again.
   bool retry_ipv6(TimePoint now);
+  // Returns the routes of `ending_table_` after a change of `table_` to `routes`.
+  std::vector<AnnouncedRoute> update_ending_routes(const std::vector<AnnouncedRoute>& routes, TimePoint now);
   void add_routes(Table& table, const std::vector<AnnouncedRoute>& routes, bool is_restoring);
   void remove_other_routes(Table& table, const std::vector<AnnouncedRoute>& routes);
 
@@ -77,6 +83,9 @@ class RouteAnnouncer {
   TimePoint retry_time_ = no_deadline;
   Table table_{routing_table_id};
   Table backup_table_{backup_table_id};
+  Table ending_table_{ending_table_id};
+  // By the time of their removal.
+  std::multimap<TimePoint, AnnouncedRoute> ending_routes_;
   // The watchdog has the other end. It reads heartbeats, and writes a byte each time it has removed the routes.
   FileDescriptor watchdog_socket_;
   pid_t watchdog_id_ = 0;

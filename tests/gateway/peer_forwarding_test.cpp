@@ -68,7 +68,8 @@ class PeerForwardingTest : public testing::Test {
 using testing::Pair;
 
 TEST_F(PeerForwardingTest, PreviousHolderForwardsAndAnnouncesForAsLongAsPacketsArrive) {
-  const GatewayRoutes routes = first.routes;
+  GatewayRoutes routes = first.routes;
+  for (RankedRoute& route : routes.preferred) route.is_retained = true;
   drain_first();
   for (int count = 0; count < 60; ++count) {
     send_packets(first, 1);

@@ -80,23 +80,22 @@ TEST_F(RouteAnnouncerTest, KeepsItsIpv4RouteWhileIpv6IsDisabled) {
   EXPECT_TRUE(wait_for_routes(2));
 }
 
-TEST_F(RouteAnnouncerTest, ChangesRoutesAndReportsTheFaultWhileIpv6IsDisabled) {
+TEST_F(RouteAnnouncerTest, ChangesRoutesWhileIpv6IsDisabled) {
   RouteAnnouncer announcer("announce0");
   TimePoint now = read_monotonic_clock();
-  const auto announce_routes = [&](const std::vector<AnnouncedRoute>& routes, size_t expected_count, bool lacks_ipv6) {
+  const auto announce_routes = [&](const std::vector<AnnouncedRoute>& routes, size_t expected_count) {
     EventLoop loop;
     return run_until(loop, [&] {
       announcer.update(routes, now += 10s);
-      return count_routes() == expected_count && announcer.lacks_ipv6() == lacks_ipv6;
+      return count_routes() == expected_count;
     });
   };
   ASSERT_EQ(run_shell_command("echo 1 > /proc/sys/net/ipv6/conf/announce0/disable_ipv6"), 0);
-  EXPECT_TRUE(announce_routes({{parse_prefix("192.0.2.1/32")}}, 1, /*lacks_ipv6=*/false));
-  EXPECT_TRUE(
-      announce_routes({{parse_prefix("2001:db8::/48")}, {parse_prefix("192.0.2.2/32")}}, 1, /*lacks_ipv6=*/true));
-  EXPECT_TRUE(announce_routes({}, 0, /*lacks_ipv6=*/true));
+  EXPECT_TRUE(announce_routes({{parse_prefix("192.0.2.1/32")}}, 1));
+  EXPECT_TRUE(announce_routes({{parse_prefix("2001:db8::/48")}, {parse_prefix("192.0.2.2/32")}}, 1));
+  EXPECT_TRUE(announce_routes({}, 0));
   ASSERT_EQ(run_shell_command("echo 0 > /proc/sys/net/ipv6/conf/announce0/disable_ipv6"), 0);
-  EXPECT_TRUE(announce_routes({}, 0, /*lacks_ipv6=*/false));
+  EXPECT_TRUE(announce_routes({{parse_prefix("2001:db8::/48")}}, 1));
 }
 
 TEST_F(RouteAnnouncerTest, ReplacesARouteWhoseMetricOrTableChanges) {
@@ -118,6 +117,19 @@ TEST_F(RouteAnnouncerTest, ReplacesARouteWhoseMetricOrTableChanges) {
   expect_routes("table 147.* metric 3999999999");
   announcer.update(make_routes(3'999'999'997), now += 1s);
   expect_routes("table 147.* metric 3999999997");
+}
+
+TEST_F(RouteAnnouncerTest, EndsASupersededRouteInTwoSteps) {
+  RouteAnnouncer announcer("announce0");
+  const TimePoint now = read_monotonic_clock();
+  const char* has_ending_route = "test \"$(ip route show table 149 | cut -d ' ' -f 1)\" = 192.0.2.0/24";
+  announcer.update({{parse_prefix("192.0.2.0/24"), 7, /*is_superseded=*/true}, {parse_prefix("198.51.100.0/24"), 7}},
+                   now);
+  announcer.update({}, now);
+  EXPECT_EQ(count_routes(), 0);
+  EXPECT_EQ(run_shell_command(has_ending_route), 0);
+  announcer.update({}, now + RouteAnnouncer::ending_duration);
+  EXPECT_NE(run_shell_command(has_ending_route), 0);
 }
 
 // Only then does BIRD ignore a route whose device is down, in a scan that precedes the route's removal.

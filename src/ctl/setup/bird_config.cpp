@@ -49,9 +49,11 @@ std::string format_next_hop(const AddressFamily& family, const std::optional<IpA
 
 std::string format_host_tables(const AddressFamily& family) {
   return fmt::format(R"(
-# Kernel table 147 has the routes that this host serves, and table 148 those for which it is the standby.
+# Kernel table 147 has the routes that this host serves, and table 148 those for which it is the standby. Table 149
+# has those that it has handed over and is about to withdraw.
 ipv{0} table active{0};
 ipv{0} table standby{0};
+ipv{0} table ending{0};
 protocol kernel {{
   kernel table 147;
   learn;
@@ -60,6 +62,8 @@ protocol kernel {{
   ipv{0} {{ table active{0}; import all; export none; }};
 }}
 protocol kernel {{ kernel table 148; learn; ipv{0} {{ table standby{0}; import all; export none; }}; }}
+protocol kernel {{ kernel table 149; learn; ipv{0} {{ table ending{0}; import all; export none; }}; }}
+protocol pipe {{ table ending{0}; peer table master{0}; import none; export filter {{ preference = 15; accept; }}; }}
 protocol pipe {{ table active{0}; peer table master{0}; import none; export filter {{ preference = 20; accept; }}; }}
 protocol pipe {{
   table standby{0};
@@ -137,6 +141,8 @@ std::string format_host_bird_config(const BgpPlan& bgp, const HostPlan& host) {
       # The routers prefer the holder of a shard to its standby, and to an earlier holder whose route is stale.
       if preference = 10 then {{ bgp_path.prepend({2}); bgp_path.prepend({2}); bgp_path.prepend({2}); }}
       bgp_med = krt_metric;
+      # NO_ADVERTISE, so that no router falls back to another one's copy of the route.
+      if preference = 15 then bgp_community.add((65535, 65282));
       accept;
     }};
     next hop self;

@@ -140,7 +140,7 @@ class GatewayDaemon {
   void append_routes(const std::vector<RankedRoute>& routes, bool is_preferred, std::vector<AnnouncedRoute>& output) {
     for (const RankedRoute& route : routes) {
       if (policy_->may_announce(route)) {
-        output.push_back({route, max_route_metric - get_route_rank(route, is_preferred)});
+        output.push_back({route, max_route_metric - get_route_rank(route, is_preferred), route.is_retained});
       } else if (rejected_prefixes_.insert(route.to_string()).second) {
         spdlog::error("not announcing a prefix that covers an address of the group: prefix={}", route.to_string());
       }

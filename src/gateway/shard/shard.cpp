@@ -379,7 +379,8 @@ void Shard::append_routes(GatewayRoutes& routes) const {
       routes.backup.push_back({prefix, state_.record.get_record().takeover_number()});
   }
   auto& output = announcement.preference == RoutePreference::preferred ? routes.preferred : routes.backup;
-  for (const IpPrefix& prefix : list_prefixes(announcement)) output.push_back({prefix, announcement.takeover_number});
+  for (const IpPrefix& prefix : list_prefixes(announcement))
+    output.push_back({prefix, announcement.takeover_number, announcement.is_retained});
 }
 
 std::vector<IpPrefix> Shard::list_prefixes(const Announcement& announcement) const {
