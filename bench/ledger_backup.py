@@ -1,8 +1,8 @@
 #!/usr/bin/python3 -B
 """Measures the time and the memory of `ledger backup` and `ledger restore`, with a year of usage snapshots.
 
-Run it as root from the project's root. The members' disks are a tmpfs. A server and a gateway run throughout, and one
-site is connected.
+Run it as root from the project's root. The members' disks are a tmpfs. A server and a gateway run, and one site is
+connected.
 """
 
 import argparse
@@ -70,17 +70,17 @@ def run_benchmark(arguments: argparse.Namespace) -> tuple[bool, str]:
         write_usage_snapshot(group, date, arguments.count)
         # The hourly timer runs it.
         measure_command(group, "--timeout 120 history prune")
-    for _ in range(arguments.backups):
-        print_cost(group, "ledger backup backup")
-    for path in group.directory / "backup", group.get_disk(1) / "current/member/snap/db":
-        print(f"{path.name} has {path.stat().st_size >> 20} MiB")
-    if arguments.skips_restore:
-        return True, "done"
     group.start_data_plane()
     connect_site(group, "farm")
+    for _ in range(arguments.backups):
+        print_cost(group, "ledger backup backup")
+    print(f"the backup has {(group.directory / 'backup').stat().st_size >> 20} MiB")
+    if arguments.skips_restore:
+        return True, "done"
     expected_digest = digest_state(group)
     group.erase_ledger()
     print_cost(group, "ledger restore backup")
+    print(f"etcd's database has {(group.get_disk(1) / 'current/member/snap/db').stat().st_size >> 20} MiB")
     wait_until("the gateway has restarted", lambda: group.services["gateway-1"].exit_statuses)
     wait_until("the site reaches the core", lambda: group.can_ping("farm"), 120)
     return compare_values(expected_digest, digest_state(group))

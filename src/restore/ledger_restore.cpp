@@ -119,6 +119,13 @@ class LedgerRestore {
 
   MergeResult merge_with_processes(WallTime start_time, const EntryVisitor& write_entry) {
     const GroupState state = survey_group(survey_options_, copies_);
+    if (state.server_addresses.empty() && state.gateway_addresses.empty() && survey_options_.stopped_hosts.empty() &&
+        creation_.has_waiting_client()) {
+      throw std::runtime_error(
+          "a client of the lost ledger is running, and the backup names no server or gateway: name one with --query, "
+          "or, "
+          "if none runs, name any stopped host with --stopped");
+    }
     const ChangeStamp stamp{start_time, "restore by " + create_change_stamp().actor, summary_.creation_time};
     MergeResult result = merge_copies(copies_, state, creation_.get_generation(), stamp, write_entry);
     // The gateways have gone on counting meanwhile, and they restart from these keys.

@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <fmt/ranges.h>
 
+#include <thread>
+
 #include "monitoring/management_client.h"
 #include "restore/cluster_creation.h"
 #include "restore/ledger_restore.h"
@@ -60,6 +62,13 @@ void warn_of_unlisted_members(supervisor::MemberClient& client, const std::strin
   } catch (const std::runtime_error& error) {
     report.warnings.emplace_back(error.what());
   }
+}
+
+// The member that has just stopped may have been the leader. After `timeout`, the next request reports the cause.
+void wait_for_leader(supervisor::MemberClient& client, Duration timeout) {
+  for (const TimePoint deadline = read_monotonic_clock() + timeout;
+       !client.has_quorum() && read_monotonic_clock() < deadline;)
+    std::this_thread::sleep_for(50ms);
 }
 
 }  // namespace
@@ -149,6 +158,7 @@ Report run_ledger_remove_member(const GroupAccess& access, const std::string& en
     throw std::invalid_argument(fmt::format("{} is still in ledger.endpoints of the configuration", endpoint));
   }
   supervisor::MemberClient client(access.config.ledger);
+  wait_for_leader(client, access.ledger_timeout);
   // A learner that has failed may have left etcd, and could still join again.
   if (!client.has_member(endpoint) && client.read_admission(endpoint).empty())
     throw std::runtime_error(fmt::format("the ledger has no member at {}", endpoint));
@@ -161,7 +171,9 @@ Report run_ledger_add_member(const GroupAccess& access, const std::string& endpo
   if (std::ranges::count(access.config.ledger.endpoints, endpoint) == 0) {
     throw std::invalid_argument(fmt::format("{} is not in ledger.endpoints of the configuration", endpoint));
   }
-  supervisor::MemberClient(access.config.ledger).write_admission(endpoint, supervisor::admitted_value);
+  supervisor::MemberClient client(access.config.ledger);
+  wait_for_leader(client, access.ledger_timeout);
+  client.write_admission(endpoint, supervisor::admitted_value);
   return {{{"admitted", endpoint}}, fmt::format("{} joins when its stackbond-ledger runs\n", endpoint)};
 }
 
