@@ -19,7 +19,7 @@ MEMBER_IDS = (1, 2, 3)
 PLAN = """
 version = 1
 published_address = "10.0.0.1:4700"
-subscriber_prefixes = ["100.64.0.0/16"]
+subscriber_prefixes = ["100.64.0.0/16", "203.0.113.0/24", "2001:db8::/48"]
 private_prefixes = []
 hosts = [
   { id = 1, name = "1", address = "10.0.0.1", roles = ["ledger", "server", "gateway"] },
