@@ -46,4 +46,4 @@ copies shuffled.
 
 The first 300 seeds passed at once, and that was misleading. Three of the next four ranges failed within 500 seeds: a removal in one
 history and a later routed prefix in another left a removed subscriber with that prefix, because `mark_removed` took a
-missing address for a finished removal.
+missing address for a finished removal. After that fix, 60,000 new seeds from 910000000 passed, at about 5 ms each.
