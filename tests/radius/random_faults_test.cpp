@@ -12,6 +12,16 @@ constexpr Duration fault_period = 300s;
 // A leader sees a change of a site and records its session within this time, unless it lacks the totals.
 constexpr Duration observation_time = 5 * SimulatedGroup::max_delay;
 
+enum class Fault : uint8_t {
+  database,
+  silent_authorization,
+  silent_accounting,
+  server_pause,
+  packet_loss,
+  gateway,
+  leader
+};
+
 class RandomRun : SimulatedGroup {
  public:
   explicit RandomRun(uint64_t seed) : SimulatedGroup(seed, 1 + seed % 2) {
@@ -25,6 +35,8 @@ class RandomRun : SimulatedGroup {
     for (const std::string& name : names_) database.accounts[name].has_session_limit = draw_number(100) < limit_percent;
     observe_request = [this](const Packet& request) {
       if (request.code == Code::accounting_request) check_record(AccountingRecord(request), request);
+      // A leader that fails right after a transmission has had the least time to store anything.
+      if (std::exchange(fails_after_request_, false)) schedule_event({}, [this] { depose_leader(/*is_crash=*/true); });
     };
     observe_response = std::bind_front(&RandomRun::record_response, this);
     store.start_watch(std::string(bundle_prefix), std::bind_front(&RandomRun::check_suspensions, this));
@@ -34,8 +46,8 @@ class RandomRun : SimulatedGroup {
     schedule_event(draw_duration(10s), [this] { start_leader(); });
     for (const std::string& name : names_) schedule_changes(name);
     // The fourth failure of the database could confirm a rejection for the last time.
-    for (uint64_t count = draw_number(4); count > 0; --count) schedule_fault(0);
-    for (uint64_t count = draw_number(7); count > 0; --count) schedule_fault(1 + draw_number(6));
+    for (uint64_t count = draw_number(4); count > 0; --count) schedule_fault(Fault::database);
+    for (uint64_t count = draw_number(7); count > 0; --count) schedule_fault(static_cast<Fault>(1 + draw_number(6)));
     run_events(fault_period + max_fault_duration + options.authorization_interval + 100s);
     for (const std::string& name : names_) check_settings(name);
     for (const std::string& name : names_) change_session(name, /*is_online=*/false);
@@ -114,25 +126,30 @@ class RandomRun : SimulatedGroup {
       schedule_event(time, [this, name] { change_subscriber(name); });
   }
 
-  void schedule_fault(uint64_t kind) {
+  void schedule_fault(Fault fault) {
     const Duration start = draw_number(8) == 0 ? 0s : draw_duration(fault_period);
     const Duration duration = draw_duration(draw_number(2) == 0 ? 15s : max_fault_duration);
     Server& server = servers.at(draw_number(servers.size()));
     const bool is_crash = draw_number(2) == 0;
     const auto set_fault = [=, this, &server](bool is_active) {
-      const uint16_t port = kind == 1 ? authorization_port : accounting_port;
-      if (kind == 0) database.is_failed = is_active;
-      if (kind == 1 || kind == 2) server.is_silent[port] = is_active;
-      if (kind == 3 && is_active) server.pause_end_time = std::max(server.pause_end_time, now + duration);
-      if (kind == 4) loss_percent = is_active ? 30 : 0;
-      if (kind == 5) is_gateway_silent = is_active;
-      if (kind == 6) is_active ? depose_leader(is_crash) : start_leader();
+      const uint16_t port = fault == Fault::silent_authorization ? authorization_port : accounting_port;
+      if (fault == Fault::database) database.is_failed = is_active;
+      if (fault == Fault::silent_authorization || fault == Fault::silent_accounting) server.is_silent[port] = is_active;
+      if (fault == Fault::server_pause && is_active)
+        server.pause_end_time = std::max(server.pause_end_time, now + duration);
+      if (fault == Fault::packet_loss) loss_percent = is_active ? 30 : 0;
+      if (fault == Fault::gateway) is_gateway_silent = is_active;
+      if (fault != Fault::leader) return;
+      fails_after_request_ = is_active && is_crash;
+      if (is_active && !is_crash) depose_leader(/*is_crash=*/false);
+      if (!is_active) schedule_event(1ms, [this] { start_leader(); });
     };
     schedule_event(start, std::bind_front(set_fault, true));
     schedule_event(start + duration, std::bind_front(set_fault, false));
-    has_leader_change_ |= kind == 6;
-    if (kind == 0) database_faults_.emplace_back(now + start, now + start + duration);
-    if (kind != 1 && kind != 6) accounting_faults_.emplace_back(now + start, now + start + duration);
+    has_leader_change_ |= fault == Fault::leader;
+    if (fault == Fault::database) database_faults_.emplace_back(now + start, now + start + duration);
+    if (fault != Fault::silent_authorization && fault != Fault::leader)
+      accounting_faults_.emplace_back(now + start, now + start + duration);
   }
 
   [[nodiscard]] bool had_fault(const std::vector<std::pair<TimePoint, TimePoint>>& faults, Duration max_age) const {
@@ -247,6 +264,7 @@ class RandomRun : SimulatedGroup {
   std::vector<std::pair<TimePoint, TimePoint>> database_faults_;
   std::vector<std::pair<TimePoint, TimePoint>> accounting_faults_;
   bool has_leader_change_ = false;
+  bool fails_after_request_ = false;
   // By Class.
   std::map<std::string, Acceptance> acceptances_;
   // By Acct-Session-Id.

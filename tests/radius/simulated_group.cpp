@@ -67,6 +67,7 @@ class SimulatedGroup::Process final : Store, TaskRunner {
 
   void commit_transaction(Transaction transaction, std::function<void(TransactionResult)> handle_result) override {
     group_.schedule_event(group_.draw_duration(max_delay), [=, this] {
+      if (!leader_ && group_.draw_number(2) == 0) return;
       // The first response is lost.
       if (group_.draw_number(10) == 0) group_.store.apply_transaction(transaction);
       delay_input(std::bind_front(handle_result, group_.store.apply_transaction(transaction)));

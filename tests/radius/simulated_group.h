@@ -34,7 +34,7 @@ class SimulatedGroup : public RadiusGroup {
   void schedule_event(Duration delay, std::function<void()> event) { events_.emplace(now + delay, std::move(event)); }
   void run_events(Duration duration);
 
-  // Ends the lease of the leader. Its pending commits still arrive. Unless `is_crash`, it runs until it is fenced.
+  // Ends the lease of the leader. Its pending commits may still arrive. Unless `is_crash`, it runs until it is fenced.
   void depose_leader(bool is_crash);
   // Replaces any leader.
   void start_leader();
