@@ -27,8 +27,10 @@ routers to ask. Two such states were still open, in which all downstream IPv6 of
 
 ## What remains
 
-A router with BIRD ignores a route whose next hop is in no network of its own at that time. Its IPv6 address must therefore exist before its
-sessions start, which is why `accept_dad = 0` stays. `gateway recursive` would resolve such a route later, but was not tried.
+BIRD ignores a route whose next hop is in no network of its own at that time. A host with a late address therefore lacked the IPv6 default
+route, which no probe shows; the hosts' files resolve it with `gateway recursive` (`late_ipv6_address_loses_default_route`). A router with
+BIRD must have its address before its sessions start, which is why `accept_dad = 0` stays. The probes report one that does not. To change
+its gateway mode too would restart its sessions in the upgrade.
 
 ## Wrong guesses
 

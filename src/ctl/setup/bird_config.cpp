@@ -7,6 +7,12 @@
 namespace stackbond {
 namespace {
 
+constexpr const char* host_link_table = R"(
+# The routers' IPv6 next hops are looked up here, so they become usable even if the host gets its address late.
+ipv6 table links6;
+protocol direct { ipv6 { table links6; }; }
+)";
+
 std::string format_bfd_protocol(const BgpPlan& bgp) {
   if (bgp.bfd_interval_ms == 0) return "";
   return fmt::format(R"(
@@ -21,7 +27,8 @@ protocol bfd {{
 }
 
 // `template_lines` complete the template from which every BGP session of the file inherits.
-std::string format_bird_preamble(const BgpPlan& bgp, const IpAddress& router_id, const std::string& template_lines) {
+std::string format_bird_preamble(const BgpPlan& bgp, const IpAddress& router_id, const std::string& definitions,
+                                 const std::string& template_lines) {
   return fmt::format(R"(# Written by `stackbondctl init`. routing.md explains it.
 router id {};
 log syslog all;
@@ -39,7 +46,8 @@ template bgp session {{
   error wait time 1, 5;
 {}}}
 )",
-                     router_id.to_string(), format_bfd_protocol(bgp), bgp.bfd_interval_ms > 0 ? "  bfd;\n" : "",
+                     router_id.to_string(), format_bfd_protocol(bgp) + definitions,
+                     bgp.bfd_interval_ms > 0 ? "  bfd;\n" : "",
                      bgp.password.empty() ? "" : fmt::format("  password \"{}\";\n", bgp.password), template_lines);
 }
 
@@ -72,7 +80,7 @@ protocol pipe {{
   export filter {{ preference = 10; accept; }};
 }}
 # The default route of the routers that announce one.
-protocol kernel {{ merge paths; ipv{0} {{ import none; export where source = RTS_BGP; }}; }}
+protocol kernel {{ merge paths; ipv{0} {{ import none; export where source = RTS_BGP && dest = RTD_UNICAST; }}; }}
 )",
                      family.digit);
 }
@@ -145,10 +153,11 @@ std::string format_host_bird_config(const BgpPlan& bgp, const HostPlan& host) {
       if preference = 15 then bgp_community.add((65535, 65282));
       accept;
     }};
-    next hop self;
+    next hop self;{3}
   }};
 )",
-                                  family.name, family.default_prefix, bgp.host_as);
+                                  family.name, family.default_prefix, bgp.host_as,
+                                  family.is_ipv4 ? "" : "\n    gateway recursive;\n    igp table links6;");
     protocols += format_host_tables(family);
   }
   protocols += '\n';
@@ -158,7 +167,7 @@ std::string format_host_bird_config(const BgpPlan& bgp, const HostPlan& host) {
                              link.router_address.to_string(), link.host_address.to_string(), bgp.host_as, bgp.router_as,
                              next_hop.empty() ? "" : fmt::format("ipv6 {{ {}}}; ", next_hop));
   }
-  return format_bird_preamble(bgp, host.address, template_lines) + protocols;
+  return format_bird_preamble(bgp, host.address, host_link_table, template_lines) + protocols;
 }
 
 std::string format_router_bird_config(const GroupPlan& plan, const BgpPlan& bgp, size_t router_index) {
@@ -203,7 +212,7 @@ protocol static {{ ipv{0} {{ preference 1; }}; route {2} blackhole; }}
   for (const RouterPlan& peer : bgp.routers) {
     if (peer.address != router.address) protocols += format_internal_session(bgp, router, peer);
   }
-  return format_bird_preamble(bgp, router.address, template_lines) + protocols;
+  return format_bird_preamble(bgp, router.address, "", template_lines) + protocols;
 }
 
 }  // namespace stackbond
