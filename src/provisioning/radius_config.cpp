@@ -58,8 +58,8 @@ void read_patterns(const ConfigValue& table, std::string_view key, std::vector<s
   for (const ConfigValue& value : array->to_array(0, max_pattern_count)) {
     const std::string& pattern = patterns.emplace_back(validate_text(value, value.to_string()));
     const std::string name = pattern.substr(0, pattern.find('='));
-    if (name.empty() || name.find(' ') != std::string::npos)
-      value.throw_error(R"(expected "NAME" or "NAME=VALUE" without a space before "=", such as "Filter-Id=unpaid*")");
+    if (name.empty() || name.find(' ') != std::string::npos || pattern.starts_with(name + "= "))
+      value.throw_error(R"(expected "NAME" or "NAME=VALUE" without spaces around "=", such as "Filter-Id=unpaid*")");
   }
 }
 
