@@ -64,9 +64,12 @@ on OpenSSL's MD5, against 167 for the wrapper, with a table of 60 attributes. RF
   and with the priority of periodic requests after 117 s. Such retries have a quarter of the requests to themselves.
 - The seeded test first demanded that no Start of a removed subscriber follows its successor's. Bytes that are counted late make that
   impossible.
+- Only an Interim-Update that had failed on a server led to a repeated Stop. In seed 903003591 a paused server answered the first copy,
+  and applied the third after the Stop. Any retransmission counts.
+- A planted defect that sent a record before its account was stored passed 300 seeds, until the leader crashed right after a request.
 
 ## Limits
 
-The servers that have left an Interim-Update unanswered are stored when its timeout expires. A leader that fails within those 6 s
-forgets one, and a consumer that keeps the last record to arrive can then keep a lower figure. Storing them before each update would
+The servers that have left an Interim-Update unanswered are stored when the request ends. A leader that fails before that
+forgets them, and a consumer that keeps the last record to arrive can then keep a lower figure. Storing them before each update would
 double the ledger's writes.

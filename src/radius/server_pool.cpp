@@ -130,11 +130,11 @@ void ServerPool::handle_timeout(const Timeout& timeout, TimePoint now) {
   if (port == ports_.end() || !port->second.attempts.contains(timeout.identifier)) return;
   const size_t server_index = port->second.server_index;
   Attempt& attempt = port->second.attempts.at(timeout.identifier);
+  attempt.request.result.timed_out_servers.set(server_index);
   if (attempt.remaining_retransmission_count-- > 0) {
     transport_.send_datagram(timeout.port_id, servers_[server_index].address, attempt.datagram);
     return timeouts_.push_back({now + retransmission_timeout, timeout.port_id, timeout.identifier});
   }
-  attempt.request.result.timed_out_servers.set(server_index);
   attempt.request.result.was_ignored |= servers_[server_index].last_response_time >= attempt.start_time;
   const std::string cause = attempt.error.empty()
                                 ? "timeout; check that it runs, and has this host as a client with the same secret"

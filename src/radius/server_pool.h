@@ -31,9 +31,9 @@ struct RequestResult {
   std::optional<Packet> response;
   // Of the server that has answered.
   size_t server_index = 0;
-  // These gave no response in time, and may still process the request.
+  // These left a transmission unanswered, so they may still process a copy of the request, even after a response.
   ServerSet timed_out_servers;
-  // One of those has answered other requests meanwhile.
+  // A server on which it has failed has answered other requests meanwhile.
   bool was_ignored = false;
 };
 
