@@ -1,0 +1,132 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, what failed, and the choice. An entry is not
+updated when the code changes, so the manual and the code decide. `bugs/AREA/` has one short file for each bug that needed no decision.
+
+## Ownership and the ledger
+
+- [Where stackbond departs from SGBP, L2F and RFC 1990](original_protocols.md)
+- [Bids choose, etcd commits](ledger.md)
+- [A coordinator per partition](coordinator_per_partition.md)
+- [A fence at the core's edge](fence_at_the_gateway.md)
+- [Stateless forwarding](stateless_forwarding.md)
+- [Failure detection](failure_detection.md)
+- [Health by progress](health_by_progress.md)
+- [Servers measure the loss of their tunnels](tunnel_loss.md)
+- [An owner avoids its holder's host](owner_placement.md)
+- [Planned moves](planned_moves.md)
+- [The backlog of a new term](resent_backlog.md)
+- [Freeing an address](quarantine.md)
+- [Failover with slow ledger disks](slow_ledger_disks.md)
+- [Changing the group key](group_key_rotation.md)
+- [The cost of a join, and of a search](join_cost.md)
+- [Searching for a working ingress server](port_search.md)
+- [Surviving a flood of forged and replayed datagrams](flood_protection.md)
+- [Stream records with a size](stream_version_4.md)
+
+## Gateways and the core
+
+- [Many small shards, placed by the gateways](shards.md)
+- [Replacing a failed gateway](gateway_takeover.md), partly superseded by [peer_forwarding.md](peer_forwarding.md)
+- [Servers as witnesses of the gateways](witnesses.md), partly superseded by [counter_rows.md](counter_rows.md)
+- [The routers fence a removed gateway](gateway_removal.md)
+- [Forwarding between gateways instead of waiting for routers](peer_forwarding.md)
+- [A fast plain-IP core port](core_port.md)
+- [Guarding the devices below the gateway's interface](device_guard.md)
+- [Acknowledge after the core](acknowledge_after_the_core.md)
+- [Confirming upstream packets by a probe](confirmation_by_probe.md), partly superseded by [path_states.md](path_states.md)
+- [One probed state for each router and family](path_states.md)
+- [Announcing routes through BIRD](route_announcer.md)
+- [Writing the routers' side from the plan](routers_from_the_plan.md), partly superseded by [route_rank.md](route_rank.md)
+- [IPv6 next hops from the plan](planned_next_hops.md)
+- [A successor's route outranks its predecessor's](route_rank.md)
+- [Trunks on a lossy fabric](trunk_loss.md)
+
+## Counters, billing and RADIUS
+
+- [Counters as rows with one writer each](counter_rows.md)
+- [Counters across the loss of a gateway](counters_across_gateway_loss.md), partly superseded by [counter_rows.md](counter_rows.md)
+- [Billing the payloads that never get a sequence number](billed_payloads.md)
+- [Changing a connected subscriber, and rate plans](rate_plans.md)
+- [RADIUS](radius.md), partly superseded by [radius_state_machine.md](radius_state_machine.md)
+- [One RADIUS state machine for each User-Name](radius_state_machine.md)
+
+## Provisioning and restores
+
+- [Recovering the ledger](ledger_recovery.md), partly superseded by [restore_stamps.md](restore_stamps.md)
+- [A restore merges by stamps](restore_stamps.md)
+- [Backups and restores stream and resume](streaming_backups.md)
+- [Usage snapshots are files on the members](usage_archive.md)
+- [Address history and large ledgers](address_history.md)
+- [Enrolment with one-time tokens](enrolment.md)
+
+## Bonding and the agent
+
+- [The parts of a link](link_structure.md)
+- [Late binding or earliest arrival](late_binding.md)
+- [Congestion control of a channel](congestion_control.md)
+- [Never worse than the best channel alone](best_channel.md)
+- [A delay floor for BBR](bbr_delay_floor.md)
+- [TCP's slow start on unmeasured channels](slow_start.md)
+- [Channels whose rate varies](variable_channels.md)
+- [Duplicating sparse flows](sparse_flow_duplication.md)
+- [Dormant channels and the light route](dormant_channels.md)
+- [Channels over TCP](tcp_fallback.md)
+- [Policy routing at the site](agent_policy_routing.md)
+- [Which DNS answer the agent dials](server_addresses.md)
+- [The outage policy](outage_policy.md)
+- [A static agent](static_agent.md)
+
+## Speed and overload
+
+- [Baseline](baseline.md)
+- [CPU efficiency](efficiency.md)
+- [Batching the wake-ups of the event loop](batch_interval.md)
+- [A link that works per burst](per_burst_link.md)
+- [Memory latency, and what fits on one machine](memory_latency.md)
+- [A worker's kernel time](server_io.md)
+- [Sending Ethernet frames](frame_socket.md)
+- [Batching dense flows](send_batching.md)
+- [Coalescing writes to peers](write_coalescing.md)
+- [GSO, GRO and steering to workers](udp_batching_and_steering.md)
+- [The gateway's cost per packet](gateway_speed.md)
+- [The cost that does not depend on the traffic](idle_cost.md)
+- [The agent's CPU time](agent_cost.md)
+- [Draining after an overload](overload.md)
+- [A worker at its limit](worker_overload.md)
+- [A gateway that falls behind](gateway_overload.md)
+- [Who pays when a trunk or the core port is full](trunk_overload.md)
+
+## Monitoring
+
+- [Observability without a cost to the data plane](observability.md)
+- [One health model](health_model.md)
+
+## The lab and the tests
+
+- [A checker that judges from outside](checker.md)
+- [One stall rule with a closed list of excuses](stall_rule.md)
+- [The checker and the tests allowed more than the promises](stricter_checker.md)
+- [Deterministic simulation](simulator.md)
+- [The lab's network](lab_network.md)
+- [The load generator](load_generator.md)
+- [The lab on many hosts](many_hosts.md)
+- [The time of `make test`](test_time.md)
+- [The tests of the faults found in release 0.2.0](case_tests.md)
+- [Reports from the field as tests](field_reports.md)
+
+## Measurements, audits and reviews
+
+- [Audit of the assumptions about etcd, Linux and the cryptography](assumptions_audit.md)
+- [Review of the tests that changed since 15c68c6](changed_tests_review.md)
+- [A drain to a host with two emulated CPUs fails](emulated_host_starvation.md)
+- [Figures of release 0.2.0](figures_of_0_2_0.md)
+- [Audit of the first use](first_use_audit.md)
+- [Measurements on idle hosts](idle_host_measurements.md)
+- [The lab lost restarted servers after a change of the group key](lab_keeps_old_group_key.md)
+- [Why random plans miss a time limit](late_seeds.md)
+- [Audit of the promises](promise_audit.md)
+- [Random channel sets on real processes](real_random_sets.md)
+- [Audit of the structure](structure_audit.md)
+- [Review of changes that loosened a test](test_changes_review.md)
+- [What remains of the 50,000 seeds from 130000000](traced_seeds.md)
