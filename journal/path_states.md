@@ -50,6 +50,8 @@ The first version kept the rule that a gateway without IPv6 is unfit. With IPv6 
 never spread. Qualities are therefore compared: a shard moves only to a better path. A second version let a degraded gateway wait 1 s at a
 vacancy. It displaced the standby and missed the vacancy, so it changed its role 92 times in 10 s.
 
+A router that keeps its BGP session and drops everything at first moved no shard, and the simulator showed its flows stalled for the whole 4.5 s. It now degrades the path too.
+
 A holder that gets its probes only through a forwarding gateway is `degraded`, not down. Its handover is then planned, and ends no term.
 
 ## Outages
@@ -57,6 +59,10 @@ A holder that gets its probes only through a forwarding gateway is `degraded`, n
 The old list inferred an outage of a handover from a route delay of over 175 ms, and from the probes of the previous holder's other shards. The alternative
 was a record in which a forwarding gateway reports its link's gaps. That cannot show that the router sends to that gateway, and not to a dead one.
 So a gateway forwards the holder's probes like packets, and an outage is simply a gap in a shard's probes. It has no timeout.
+
+That alone failed `link_failure_in_handover_lists_no_outage` with 1 to 3 packets: the previous holder's link failed, and the route changed before the next probe.
+I guessed that this always follows a forwarded probe, and withheld each until two more of the forwarder's own rounds had returned. The script still failed, because
+the link can also fail just before the handover. So the forwarder's report of its link's failure is needed as well, and the withholding was dropped.
 
 Probing every shard in every round would take 160 probes a second for each shard with two routers. A shard whose route is proved is probed every 200 ms,
 and the path's full-size probe covers the rounds between. Those probes have 80 bytes.
