@@ -78,7 +78,7 @@ def run_benchmark(arguments: argparse.Namespace) -> tuple[bool, str]:
     if arguments.skips_restore:
         return True, "done"
     expected_digest = digest_state(group)
-    group.erase_ledger()
+    group.erase_ledger(*group.list_hosts("ledger")[1 if arguments.keeps_member else 0:])
     print_cost(group, "ledger restore backup")
     print(f"etcd's database has {(group.get_disk(1) / 'current/member/snap/db').stat().st_size >> 20} MiB")
     wait_until("the gateway has restarted", lambda: group.services["gateway-1"].exit_statuses)
@@ -91,6 +91,7 @@ def main() -> None:
     parser.add_argument("count", type=int, help="of subscribers")
     parser.add_argument("--members", type=int, default=3)
     parser.add_argument("--backups", type=int, default=3)
+    parser.add_argument("--keep-member", dest="keeps_member", action="store_true", help="the first one keeps its data")
     parser.add_argument("--no-restore", dest="skips_restore", action="store_true")
     arguments = parser.parse_args()
     run_test(lambda: run_benchmark(arguments))

@@ -13,6 +13,7 @@ bool MemberFiles::store_file(const std::string& name, const std::string& content
   Request request;
   request.mutable_file()->set_name(name);
   request.mutable_file()->set_content(content);
+  listed_names_.reset();
   size_t copy_count = 0;
   for (const auto& [endpoint, names] : list_files()) {
     const std::optional<Status> status = client_.call_supervisor(endpoint, request, transfer_timeout);
@@ -22,13 +23,14 @@ bool MemberFiles::store_file(const std::string& name, const std::string& content
 }
 
 std::optional<std::string> MemberFiles::read_file(const std::string& name) {
-  for (const auto& [endpoint, names] : list_files()) {
+  if (!listed_names_) listed_names_ = list_files();
+  for (auto& [endpoint, names] : *listed_names_) {
     if (!names.contains(name)) continue;
     try {
       std::optional<std::string> content = read_part(endpoint, name, 0, max_usage_file_size);
       if (content && has_valid_usage_checksum(name, *content)) return content;
     } catch (const std::runtime_error&) {
-      continue;
+      names.clear();
     }
   }
   return std::nullopt;

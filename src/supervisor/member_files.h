@@ -35,6 +35,8 @@ class MemberFiles final : public UsageArchive {
 
   std::vector<std::string> endpoints_;
   MemberClient client_;
+  // Where read_file() looks. A silent member thus delays only the first of several reads.
+  std::optional<std::map<std::string, std::set<std::string>>> listed_names_;
 };
 
 }  // namespace stackbond::supervisor
