@@ -33,3 +33,17 @@ One key in the staged cluster names the command that may write, and finally hold
 the first cannot open a half-written cluster. A repeat that finds the ledger open prints the stored report once.
 
 etcd reports no progress while it opens a database, so that step's timeout grows by a second for each 2 MiB.
+
+## Measurements
+
+`bench/ledger_backup.py` with 73 usage snapshots, real processes, disks in memory. It ran at idle priority on 32 vCPUs with a load
+average of 50 to 80, so the times are only upper bounds. Each restored ledger had the same export and usage as before.
+
+| Subscribers, members | Backup | Restore | At eae0d1e, without usage |
+|---|---|---|---|
+| 200,000, 3, one of them with its data | 14 s, 47 MiB | 87 s, 318 MiB | With usage: a backup of 3.0 GiB, and the restore fails |
+| 400,000, 3 | 30 s, 78 MiB | 236 s, 597 MiB; 102 s and 577 MiB without a survey | 1,835 MiB, and the restore fails |
+| 1,000,000, 1 | 153, 89 and 118 s, 148 MiB | 198 s and 1,249 MiB without a survey | The backup never ends |
+
+The backup's memory is a few copies of one usage file. etcd's restored database had 376 MiB at 400,000 subscribers, as much as
+without any usage. A survey of 1,000,000 was not run. Each of its pages walks all of a process's bundles, so its time is quadratic.
