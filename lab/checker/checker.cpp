@@ -104,8 +104,9 @@ class SiteChecks {
             : std::vector<Interval>();
     const LossExcuses excuses(history, continuity_.get_shard(), intervals, context.plan.scenario);
     const bool has_gateway_failed = has_gateway_fault || !intervals.empty();
-    const CounterAllowance allowance{continuity_.is_settled(history, context), has_lost_power || has_gateway_failed,
-                                     has_lost_power && !excuses.get_failover_intervals().empty()};
+    const CounterAllowance allowance{
+        continuity_.is_settled(history, context), has_lost_power || has_gateway_failed,
+        has_lost_power && may_lose_owner_counts(history) && !excuses.get_failover_intervals().empty()};
     const LossBounds down = downstream_.compute_loss_bounds(excuses);
     context.findings.site_deliveries.push_back({context.get_site().bursts.down.peak_rate,
                                                 downstream_.get_matcher().get_offered_bytes(),

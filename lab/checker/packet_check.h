@@ -152,7 +152,7 @@ struct CounterAllowance {
   bool is_settled = false;
   // The site has lost power, or a gateway has failed.
   bool allows_unconfirmed = false;
-  // A session has ended while its gateway was dead in a listed outage, so its last deliveries may be in no counter.
+  // The holder, a server and the site have all failed, so the last deliveries may be in no counter.
   bool allows_uncounted_deliveries = false;
 };
 

@@ -7,14 +7,14 @@
 namespace stackbond::lab {
 namespace {
 
-// The documented ages of the state that outlives a gateway: an owner's copy, the standby's, and the ledger's.
+// The documented ages of the counts that outlive a gateway: the owner's copy, those of the other hosts, and the
+// ledger's.
 constexpr Duration owner_copy_age = 100ms;
 constexpr Duration replica_age = 600ms;
-constexpr Duration min_checkpoint_age = 1200ms;
-constexpr Duration checkpoint_age_per_site = 2ms;
-// From the core's route change until the new holder counts, with a replica and without.
+constexpr Duration checkpoint_age = 1200ms;
+// From the core's route change until the new holder counts, and the restart of a gateway that has no successor.
 constexpr Duration takeover_duration = 50ms;
-constexpr Duration load_duration = 1s;
+constexpr Duration restart_duration = 1s;
 // The core sends to a previous holder whose session has failed until BFD's timeout.
 constexpr Duration route_change_duration = 200ms;
 // A gateway has connected to the servers again this long after a fault.
@@ -40,7 +40,8 @@ std::vector<Period> list_periods(const DeploymentHistory& history, ShardId shard
   return periods;
 }
 
-// Returns the crashes of `gateway`, each with the preceding faults that kept it from reporting its counts.
+// Returns the crashes of `gateway`, each with the preceding faults that kept it from reporting its counts, and a fault
+// that kept its next process from starting.
 std::vector<Interval> find_crash_intervals(const DeploymentHistory& history, GatewayId gateway) {
   std::vector<Interval> intervals = select_intervals(history.gateway_crashes, gateway);
   std::vector<Interval> impairments = select_intervals(history.gateway_impairments, gateway);
@@ -49,6 +50,9 @@ std::vector<Interval> find_crash_intervals(const DeploymentHistory& history, Gat
     for (const Interval& impairment : impairments) {
       if (impairment.end > crash.begin - reconnection_duration) crash.begin = std::min(crash.begin, impairment.begin);
     }
+    const auto next =
+        std::ranges::find_if(impairments, [&](const Interval& other) { return other.contains(crash.end); });
+    if (next != impairments.end()) crash.end = next->end;
   }
   return intervals;
 }
@@ -128,17 +132,12 @@ bool has_gateway_restart(const Scenario& scenario) {
   });
 }
 
-// A gateway neither writes nor reads a checkpoint during an outage or a fault of its own.
-Interval extend_over_outages(Interval interval, const DeploymentHistory& history, GatewayId holder, Duration age) {
+// While most servers fail, they lose their copies, and no checkpoint is written.
+Interval extend_over_outages(Interval interval, const DeploymentHistory& history) {
   std::vector<Interval> outages = select_intervals(history.outages);
-  for (const auto& [gateway, fault] : history.gateway_faults) {
-    if (gateway == holder && fault.end > interval.end - load_duration) outages.push_back(fault);
-  }
-  for (size_t count = 0; count < outages.size(); ++count) {
-    for (const Interval& outage : outages) {
-      if (!outage.overlaps(interval)) continue;
-      interval = {std::min(interval.begin, outage.begin - age), std::max(interval.end, outage.end + load_duration)};
-    }
+  std::ranges::sort(outages, std::greater(), &Interval::end);
+  for (const Interval& outage : outages) {
+    if (outage.overlaps(interval)) interval.begin = std::min(interval.begin, outage.begin - checkpoint_age);
   }
   return interval;
 }
@@ -245,39 +244,22 @@ std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history,
                                                const CheckContext& context) {
   const std::vector<Period> periods = list_periods(history, shard);
   std::vector<Interval> intervals;
-  Duration tenure_start = Duration::min();
-  for (size_t index = 1; index < periods.size(); ++index) {
-    const ShardObserved& previous = periods[index - 1].record;
-    const ShardObserved& record = periods[index].record;
-    if (record.tenure == previous.tenure) continue;
-    const Duration time = periods[index].interval.begin;
-    const Interval tenure{std::exchange(tenure_start, time), time};
-    if (record.source == StateSource::handover) continue;
-    // A holder that survives its replacement reports what it has read.
-    const auto is_in_tenure = [&](const Interval& crash) { return crash.overlaps(tenure); };
-    if (std::ranges::none_of(find_crash_intervals(history, previous.holder), is_in_tenure) &&
-        !has_gateway_restart(context.plan.scenario)) {
-      continue;
+  const Scenario& scenario = context.plan.scenario;
+  for (size_t index = 0; index < periods.size(); ++index) {
+    const auto& [record, period] = periods[index];
+    for (const Interval& crash : find_crash_intervals(history, record.holder)) {
+      if (!crash.overlaps(period)) continue;
+      const Interval near = widen_interval({crash.begin, crash.begin}, recovery_duration + replica_age);
+      const bool has_owner_copy = !has_lost_power && !has_other_fault(history, crash.begin, near, scenario);
+      const Interval interval{crash.begin - (has_owner_copy ? owner_copy_age : replica_age),
+                              std::min(crash.end, period.end) + takeover_duration};
+      intervals.push_back(has_owner_copy ? interval : extend_over_outages(interval, history));
     }
-    std::optional<Duration> fault_start = find_fault_start(history, previous.holder, tenure);
-    if (!fault_start) fault_start = find_fault_start(history, std::nullopt, tenure);
-    // The replica of a standby that failed first is as old as that fault.
-    if (fault_start && record.source == StateSource::replica) {
-      const Interval failure{*fault_start - replica_age, *fault_start + 1us};
-      fault_start = std::min(*fault_start, find_fault_start(history, record.holder, failure).value_or(*fault_start));
+    // A restart of the only gateway is no fault.
+    if (index > 0 && record.tenure != periods[index - 1].record.tenure && record.source == StateSource::ledger &&
+        has_gateway_restart(scenario)) {
+      intervals.push_back(widen_interval({period.begin - restart_duration, period.begin}, restart_duration));
     }
-    // A restart of the only gateway is no fault. Any other failover without one is the service's own doing.
-    if (!fault_start && (record.source != StateSource::ledger || !has_gateway_restart(context.plan.scenario))) continue;
-    const Duration start = fault_start.value_or(time - load_duration);
-    const bool has_replica = record.source == StateSource::replica;
-    const Duration age =
-        has_replica ? replica_age : min_checkpoint_age + checkpoint_age_per_site * std::ssize(context.plan.sites);
-    const Duration end = time + (has_replica ? takeover_duration : load_duration);
-    const bool has_owner_copy =
-        !has_lost_power && !has_other_fault(history, start, {start - age - recovery_duration, end + recovery_duration},
-                                            context.plan.scenario);
-    const Interval interval{start - (has_owner_copy ? owner_copy_age : age), end};
-    intervals.push_back(has_replica ? interval : extend_over_outages(interval, history, record.holder, age));
   }
   return intervals;
 }

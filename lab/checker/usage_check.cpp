@@ -23,7 +23,8 @@ bool has_recent_fault_change(const DeploymentHistory& history, Duration time) {
          std::ranges::any_of(history.outages, [&](const auto& entry) { return entry.second.overlaps(recent); });
 }
 
-// An owner's last counts end with it if the holder does not get them, or fails too. Only the site then has them.
+}  // namespace
+
 bool may_lose_owner_counts(const DeploymentHistory& history) {
   return std::ranges::any_of(history.server_impairments, [&](const auto& server) {
     const Interval interval{server.second.begin - usage_delay, server.second.end};
@@ -31,8 +32,6 @@ bool may_lose_owner_counts(const DeploymentHistory& history) {
                                [&](const auto& gateway) { return gateway.second.overlaps(interval); });
   });
 }
-
-}  // namespace
 
 void UsageCheck::handle_event(const UsageRead& event, const CheckContext& context) {
   const UsageRead earlier = std::exchange(latest_usage_[event.direction], event);

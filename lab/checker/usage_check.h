@@ -4,6 +4,9 @@
 
 namespace stackbond::lab {
 
+// An owner's last counts end with it if the holder does not get them, or fails too. Only the site then has them.
+bool may_lose_owner_counts(const DeploymentHistory& history);
+
 // Holds the usage that an operator reads against the bytes of one site.
 class UsageCheck {
  public:

@@ -67,10 +67,6 @@ inline void add_simulation_commands(CLI::App& app, int& exit_status) {
     command
         ->add_option("--max-late-percent", options->max_late_percent, "The share of seeds that may miss a time limit")
         ->check(CLI::Range(0.0, 100.0));
-    command
-        ->add_option("--max-miscounted-percent", options->max_miscounted_percent,
-                     "The share of seeds that may have a wrong counter")
-        ->check(CLI::Range(0.0, 100.0));
   }
 
   for (CLI::App* command : {simulate, random, replay}) {

@@ -51,7 +51,7 @@ class SeedSummary {
     if (longest_miss_ > Duration{}) fmt::print("  {:<18} {:.0f}\n", "longest_miss_ms", to_milliseconds(longest_miss_));
     bool is_within_limits = true;
     for (const auto& [failure_class, percent] :
-         {std::pair(FailureClass::safety, 0.0), std::pair(FailureClass::counter, options.max_miscounted_percent),
+         {std::pair(FailureClass::safety, 0.0), std::pair(FailureClass::counter, 0.0),
           std::pair(FailureClass::time_limit, options.max_late_percent)}) {
       const auto limit = static_cast<uint64_t>(std::ceil(static_cast<double>(seed_count_) * percent / 100));
       const uint64_t count = class_counts_[failure_class];

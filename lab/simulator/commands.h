@@ -15,9 +15,8 @@ struct RandomSimulationOptions {
   uint64_t seed_offset = 0;
   uint64_t count = 1;
   ProcessLimits limits;
-  // The most seeds, in percent and rounded up, whose worst failure may be of the class time_limit or counter.
+  // The most seeds, in percent and rounded up, that may miss a time limit.
   double max_late_percent = 0;
-  double max_miscounted_percent = 0;
   int verbosity = 0;
 };
 

@@ -55,10 +55,6 @@ DeploymentState FaultScheduler::get_state() const {
   for (const size_t index : active_indexes_) {
     const Disturbance& disturbance = plan_.disturbances[index];
     if (disturbance.kind <= DisturbanceKind::thread_pause) state.stopped_daemons.insert(disturbance.host);
-    if (disturbance.kind == DisturbanceKind::ledger_degradation) {
-      const LedgerDegradation& degradation = disturbance.ledger_degradation;
-      state.effects.is_ledger_stopped |= is_link_failed(degradation.max_delay, degradation.lost_response_probability);
-    }
     if (disturbance.kind == DisturbanceKind::fabric_degradation &&
         is_link_failed(disturbance.degradation.max_delay, disturbance.degradation.loss_probability)) {
       for (const FabricHost peer : hosts) {

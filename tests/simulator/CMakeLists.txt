@@ -5,20 +5,22 @@ stackbond_add_tests(simulator stackbond_simulator)
 
 # Any change of the code changes which seeds miss a limit. The limits are therefore far enough above the measured rates
 # (docs/simulator.md) that chance does not reach them.
-set(seed_options --count 3000 --max-late-percent 0.9 --max-miscounted-percent 0.7)
-set(drain_seed_count 300)
+set(faults_options --count 3000 --max-late-percent 1)
+set(core_options --count 500 --max-late-percent 2)
+set(drains_options --count 300)
 if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
-  set(drain_seed_count 30)
-  set(seed_options --count 300 --max-late-percent 2.5 --max-miscounted-percent 2)
+  set(faults_options --count 300 --max-late-percent 2.5)
+  set(core_options --count 50 --max-late-percent 6)
+  set(drains_options --count 30)
 endif()
-add_test(NAME Simulator.PassesRandomSeeds
-  COMMAND stackbond-lab simulate-random --seed 1 ${seed_options} --jobs ${seed_job_count})
-add_test(NAME Simulator.PassesRandomDrains
-  COMMAND stackbond-lab simulate-random --plans drains --seed 1 --count ${drain_seed_count} --jobs ${seed_job_count})
-set_tests_properties(Simulator.PassesRandomDrains PROPERTIES LABELS simulator PROCESSORS ${seed_job_count})
+foreach(family faults core drains)
+  add_test(NAME Simulator.PassesRandomSeeds.${family}
+    COMMAND stackbond-lab simulate-random --plans ${family} --seed 1 ${${family}_options} --jobs ${seed_job_count})
+  # The longest tests start first, so that the others run beside them.
+  set_tests_properties(Simulator.PassesRandomSeeds.${family} PROPERTIES LABELS simulator COST 100 PROCESSORS ${seed_job_count})
+endforeach()
 # The faults of these seeds have lost packets or given wrong counters. A seed keeps its faults when the code changes.
-add_test(NAME Simulator.PassesRegressionSeeds COMMAND stackbond-lab simulate-random
-  --max-late-percent 20 --max-miscounted-percent 5 --seed
+add_test(NAME Simulator.PassesRegressionSeeds COMMAND stackbond-lab simulate-random --max-late-percent 20 --seed
   1014184 5000786 6002040 7202455 7301134 9005964 11013457 11128343 11140315 27102471 35002039 60015157 70001873 70001937
   70005065 93001718 130003372 130003983 130005474 130016253 130025992 130026074 130027256 130029575 130036042 130045246
   140000327 140001261 140010456 731006192 731014425)
@@ -26,7 +28,5 @@ file(GLOB plan_files CONFIGURE_DEPENDS plans/*.json)
 add_test(NAME Simulator.PassesStoredPlans COMMAND stackbond-lab simulate-plan --count 8 --max-late-percent 20 ${plan_files})
 add_test(NAME Simulator.GivesTheSameResultInEveryProcess
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/compare_runs.sh $<TARGET_FILE:stackbond-lab>)
-set_tests_properties(Simulator.PassesRandomSeeds Simulator.PassesRegressionSeeds Simulator.PassesStoredPlans
+set_tests_properties(Simulator.PassesRegressionSeeds Simulator.PassesStoredPlans
   Simulator.GivesTheSameResultInEveryProcess PROPERTIES LABELS simulator)
-# The longest test starts first, so that the others run beside it.
-set_tests_properties(Simulator.PassesRandomSeeds PROPERTIES COST 100 PROCESSORS ${seed_job_count})

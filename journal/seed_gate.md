@@ -1,0 +1,22 @@
+# A range of seeds and reduced plans instead of a list of failed seeds
+
+Supersedes the seed list of [simulator.md](simulator.md) and [stall_rule.md](stall_rule.md).
+
+**Problem.** `failed_seeds.toml` had 483 seeds that had to pass and about 130 known failures with bounds. A seed keeps its faults when the code
+changes, but not its run: one more random draw changes every later loss and delay. So a listed seed seldom reached the code that it once failed in, and
+most changes had to edit the list. A known failure that passed was an error too.
+
+| Option | Result |
+|---|---|
+| Keep the list | Guards little, and cannot survive several changes at once. |
+| A range in which every seed must pass | 13 of the seeds 1 to 3,000 failed at eae0d1e: 5 late, 8 with uncounted loss. Which ones are late changes with every commit. |
+| A range with a limit on the share of late seeds (chosen) | Any other failure fails CI. With 0.5% late, the limit of 1% of 3,000 is almost four standard deviations away. |
+| Reduced plans (chosen too) | A plan with two to four faults keeps its failure under most changes of the random draws. CI runs each with eight seeds. |
+
+The 31 seeds whose faults had lost packets or given wrong counters stay as `Simulator.PassesRegressionSeeds`, where they may be late and nothing else.
+No listed seed had broken ownership or order. The others guarded time limits, and each fix of those has a directed test.
+
+**The reducer** removes one fault, site or option at a time, and tries each removal with four seeds. One seed would keep every fault that only
+shifts the random draws. Seed 49 took 9 s of CPU time and kept three faults and two sites.
+
+**No progress** is a limit of CPU time for each seed's process. A limit on the events would be deterministic, but misses a loop inside one event.
