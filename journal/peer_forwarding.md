@@ -43,6 +43,8 @@ keeps its route and its connection, and their absence at the holder is the outag
   A packet with two hops now decides nothing, and disjoint arrival intervals overrule the assumption.
 - *One offset between the clocks is enough,* from the marker with the least delay. On a link with 13% loss every marker was late, so the
   watermark seemed 100 ms ahead, and seed 61 reordered. Each side now bounds the offset from above, and a watermark uses the safe bound.
+- *The holder's probes show every failure of a forwarder's link.* Not if the router changes its route within the same 25 ms:
+  `link_failure_in_handover_lists_no_outage` lost 1 or 2 packets without an outage. The forwarder now reports such a failure (`LinkFailure`).
 - *A drain should wait for the end of the forwarding.* A router whose BIRD has died returns probes over its stale routes for ever. `drain`
   warns after 5 s. SIGTERM waits for probes only until its timeout, and for subscribers' packets without one.
 

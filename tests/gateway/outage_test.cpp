@@ -93,6 +93,15 @@ TEST_F(OutageTest, LinkFailsDuringTheHandoverOfTheOnlyShard) {
   expect_outage(start_time, 100ms, 200ms);
 }
 
+// The routers turn to the successor between two of its probes.
+TEST_F(OutageTest, LinkFailsJustBeforeTheRouteChange) {
+  first.gateway->start_shutdown(group.now, Gateway::shutdown_timeout);
+  while (first.gateway->get_role_name(ShardId{1}) == "holder") group.run_for(GatewayGroup::step_duration);
+  const TimePoint start_time = group.now;
+  fail_links(first, {1}, 100ms);
+  expect_outage(start_time, 25ms, 200ms);
+}
+
 TEST_F(OutageTest, CarrierLossBeforeAReturnedProbeIsNoOutageOfAHandover) {
   first.core_port.carrier_loss_time = group.now - 100ms;
   first.gateway->start_shutdown(group.now, Gateway::shutdown_timeout);

@@ -67,6 +67,8 @@ void OutageRecorder::update(bool is_preferred) {
     add_outage(shard_.get_self_id(), to_unix_ms(std::max(loss->start_time, start_time_)),
                loss->end_time + timing::heartbeat_interval);
   }
+  for (const auto& [gateway_id, start_time] : shard_.peer_receiver.take_link_failures())
+    add_outage(gateway_id, to_unix_ms(start_time), now);
   ShardProbes& probes = shard_.context.path.get_shard_probes(shard_.id);
   open_gap_time_ = probes.has_open_gap() ? std::min(open_gap_time_, now) : no_deadline;
   if (probes.get_covered_time() == distant_past) return;

@@ -51,22 +51,17 @@ class PathMonitor {
   // router.
   [[nodiscard]] TimePoint get_any_router_return_time() const { return any_router_return_time_; }
   [[nodiscard]] TimePoint get_last_return_time() const { return last_return_time_; }
+  // Returns whether the link to a router has just stopped returning probes.
+  [[nodiscard]] bool has_new_link_failure() const {
+    return std::ranges::any_of(paths_, [](const RouterPath& path) {
+      const ProbeSeries& link = path.get_link_series();
+      return link.has_ever_returned() && !link.is_returning() && !link.has_failed();
+    });
+  }
   // Of the shard's IPv4 block probes.
   [[nodiscard]] RouteReturns get_route_returns(ShardId shard_id, uint32_t router_index) const;
   // Requires an earlier set_shard().
   ShardProbes& get_shard_probes(ShardId shard_id) { return shards_.at(shard_id); }
-
-  // TRANSITION
-  [[nodiscard]] bool has_route_converged(ShardId shard_id) const {
-    for (uint32_t index = 0; index < core_port_.get_router_count(); ++index) {
-      if (!core_port_.lacks_default_route(index) && get_route_returns(shard_id, index).start_time == no_deadline)
-        return false;
-    }
-    return true;
-  }
-  [[nodiscard]] bool may_use_withdrawn_route(TimePoint /*now*/) const { return false; }
-  [[nodiscard]] bool has_interruption_since(TimePoint /*time*/) const { return false; }
-  // END
 
   // Adds this thread's paths. The worst thread decides each state.
   void fill_status(management::GatewayStatus& status) const;

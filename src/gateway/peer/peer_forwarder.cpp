@@ -6,6 +6,8 @@ namespace {
 // What a failed holder has been sent is lost, and what waits here can still be delivered after a takeover.
 constexpr Duration max_answer_age = timing::heartbeat_interval;
 constexpr Duration connection_interval = timing::heartbeat_interval;
+// From the last probe before the failure of a link until PathMonitor reports it, with one round to spare.
+constexpr Duration link_failure_delay = 5 * probe_interval;
 constexpr size_t max_waiting_probe_count = 1024;
 constexpr size_t max_peer_backlog_size = size_t{64} << 20;
 
@@ -32,7 +34,12 @@ TimePoint PeerForwarder::poll(const ShardRecordCopy* record) {
   if (!stream_) writer_ = {};
   const bool is_needed = record != nullptr && (is_active() || !queue_.empty() || receiver_.is_tracking());
   if (stream_ && (!is_needed || record->get_tenure() != tenure_)) end_connection();
-  if (!is_active()) probes_.clear();
+  if (is_active()) {
+    detect_link_failure();
+  } else {
+    probes_.clear();
+    link_failure_.reset();
+  }
   if (!is_needed) return no_deadline;
   if (!stream_ && (now >= next_connection_time_ || record->get_tenure() != tenure_)) connect(*record);
   if (!is_connected()) return now + peer::marker_interval;
@@ -41,9 +48,18 @@ TimePoint PeerForwarder::poll(const ShardRecordCopy* record) {
     queue_.take_packets(queue_.size(), [this](const TimedPacket& packet) { send_packet(packet); });
     for (const peer::ForwardedProbe& probe : probes_) writer_.append_record(probe, *stream_);
     probes_.clear();
+    if (link_failure_) writer_.append_record(*link_failure_, *stream_);
+    link_failure_.reset();
   }
   writer_.flush(*stream_);
   return next_marker_time_;
+}
+
+void PeerForwarder::detect_link_failure() {
+  const TimePoint start_time = context_.now - link_failure_delay;
+  const bool has_failure = input_time_ >= start_time && context_.path.has_new_link_failure();
+  if (!std::exchange(had_link_failure_, has_failure) && has_failure && !link_failure_)
+    link_failure_ = {peer::encode_time(start_time)};
 }
 
 void PeerForwarder::connect(const ShardRecordCopy& record) {

@@ -38,6 +38,7 @@ class PeerForwarder {
 
  private:
   [[nodiscard]] bool has_responsive_holder() const;
+  void detect_link_failure();
   void connect(const ShardRecordCopy& record);
   bool handle_answer(uint64_t connection_number, ByteView message);
   void end_connection();
@@ -57,6 +58,8 @@ class PeerForwarder {
   MessageWriter<peer::ForwarderRecords> writer_;
   // They wait like the packets.
   std::vector<peer::ForwardedProbe> probes_;
+  std::optional<peer::LinkFailure> link_failure_;
+  bool had_link_failure_ = false;
   // Of the latest answer on `stream_`.
   TimePoint answer_time_ = distant_past;
   peer::ClockOffsetBound clock_offset_;

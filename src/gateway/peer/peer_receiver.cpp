@@ -10,6 +10,7 @@ constexpr Duration max_connection_delay = timing::progress_timeout;
 
 void PeerReceiver::expect_forwarder(GatewayId gateway_id) {
   if (!is_tracking()) unordered_time_ = distant_past;
+  link_failure_times_.clear();
   peers_.push_back(
       {.gateway_id = gateway_id, .source = sequencer_.add_source(distant_past), .receive_time = context_.now});
   output_.take_packets(output_.size(), [this](const TimedPacket& packet) { add_core_packet(packet); });
@@ -83,6 +84,10 @@ void PeerReceiver::handle_record(Peer& peer, const peer::ForwardedPacket& record
 
 void PeerReceiver::handle_record(Peer& /*peer*/, const peer::ForwardedProbe& record) {
   context_.path.handle_forwarded_probe({shard_id_, record.token, record.number});
+}
+
+void PeerReceiver::handle_record(Peer& peer, const peer::LinkFailure& failure) {
+  link_failure_times_[peer.gateway_id] = TimePoint(Duration(failure.start_time) + peer.min_clock_offset);
 }
 
 void PeerReceiver::handle_stream_closed(StreamId stream_id) {

@@ -29,6 +29,8 @@ class PeerReceiver {
   void add_core_packet(const TimedPacket& packet) { sequencer_.add_packet(FlowSequencer::SourceId::core_port, packet); }
   TimePoint poll();
 
+  // Returns when the links of forwarders have failed since the previous call.
+  std::map<GatewayId, TimePoint> take_link_failures() { return std::exchange(link_failure_times_, {}); }
   // Returns whether the core's packets must go through add_core_packet().
   [[nodiscard]] bool is_tracking() const { return sequencer_.is_tracking(); }
   [[nodiscard]] TimePoint get_watermark() const { return sequencer_.get_watermark(); }
@@ -51,6 +53,7 @@ class PeerReceiver {
   void handle_record(Peer& peer, const peer::Marker& marker);
   void handle_record(Peer& peer, const peer::ForwardedPacket& record);
   void handle_record(Peer& peer, const peer::ForwardedProbe& record);
+  void handle_record(Peer& peer, const peer::LinkFailure& failure);
   static void handle_record(Peer& peer, const peer::ForwardingEnd& /*record*/) { peer.has_ended = true; }
   void send_answer(SecureStream& stream) const;
   void remove_peer(std::vector<Peer>::iterator peer);
@@ -61,6 +64,7 @@ class PeerReceiver {
   DownstreamQueue& output_;
   FlowSequencer sequencer_;
   std::vector<Peer> peers_;
+  std::map<GatewayId, TimePoint> link_failure_times_;
   // The latest time at which a packet may have passed without waiting for a gateway that had older ones.
   TimePoint unordered_time_ = distant_past;
 };

@@ -65,6 +65,13 @@ struct ForwardedProbe {
   STACKBOND_FIELDS(token, number);
 };
 
+// The forwarder's link to a router failed at about this time. If the router changed its route just afterwards, the
+// holder's probes show no gap.
+struct LinkFailure {
+  uint64_t start_time = 0;
+  STACKBOND_FIELDS(start_time);
+};
+
 // Nothing follows. The holder closes the connection.
 struct ForwardingEnd {
   STACKBOND_FIELDS();
@@ -76,6 +83,6 @@ struct Answer {
 };
 
 using ReceiverRecords = RecordList<Answer>;
-using ForwarderRecords = RecordList<Marker, ForwardedPacket, ForwardedProbe, ForwardingEnd>;
+using ForwarderRecords = RecordList<Marker, ForwardedPacket, ForwardedProbe, LinkFailure, ForwardingEnd>;
 
 }  // namespace stackbond::peer
