@@ -56,4 +56,9 @@ that at seed 16. A pause of the flow shortens the time: with bursty traffic and 
 such plans dropped 1 to 3 packets, and an earlier version reordered one. Those plans therefore have steady flows. The kernel's arrival times
 would narrow the doubt from two polls to the paths' real difference. Dropping every doubtful packet would instead lose packets in each drain whose paths differ in delay.
 
+Of 3,000 plans, one in which a single gateway's changes were late dropped a packet in the same way: a late announcement and a timely
+withdrawal gave a route that lasted 10 ms. In those plans the routers now change their routes every 100 ms. Five more lost packets because a
+router applied one gateway's exit 7 s late, just when the other gateway restarted. No gateway can know of a change that a router has queued,
+so the restart plans delay a single gateway by under 1 s, and a whole router by up to 13 s.
+
 A drained gateway has no replica, so it cannot forward for a subscriber that is added later.

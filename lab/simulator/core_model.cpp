@@ -7,8 +7,6 @@
 namespace stackbond::lab {
 namespace {
 
-// A change of an announcement reaches the routers within this time.
-constexpr Duration update_interval = 10ms;
 // That of RouteAnnouncer's watchdog.
 constexpr Duration watchdog_timeout = 500ms;
 
@@ -27,6 +25,7 @@ uint64_t hash_flow(ByteView packet) {
 CoreModel::CoreModel(const SimulationPlan& plan, Infrastructure& infrastructure, std::deque<VirtualGateway>& gateways,
                      CorePort& core_port)
     : session_timeout_(plan.session_timeout),
+      update_interval_(plan.route_update_interval),
       events_(infrastructure.events),
       fabric_(infrastructure.fabric),
       gateways_(gateways),
@@ -34,7 +33,7 @@ CoreModel::CoreModel(const SimulationPlan& plan, Infrastructure& infrastructure,
   for (size_t index = 0; index < plan.router_count; ++index) {
     routers_.push_back({.tables = {{{index, RouteFamily::ipv4}}, {{index, RouteFamily::ipv6}}}});
   }
-  events_.schedule_after(update_interval, [this] { update_routers(); });
+  events_.schedule_after(update_interval_, [this] { update_routers(); });
 }
 
 void CoreModel::set_faults(std::set<size_t> unannounced_indexes, std::vector<Disturbance> disturbances) {
@@ -141,7 +140,7 @@ bool CoreModel::draw_link_loss(const RouteTable::NextHop& link, FaultDirection d
 }
 
 void CoreModel::update_routers() {
-  events_.schedule_after(update_interval, [this] { update_routers(); });
+  events_.schedule_after(update_interval_, [this] { update_routers(); });
   for (size_t router_index = 0; router_index < routers_.size(); ++router_index) {
     routers_[router_index].sessions.resize(gateways_.size());
     for (size_t index = 0; index < gateways_.size(); ++index) update_session(router_index, index);

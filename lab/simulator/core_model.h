@@ -79,6 +79,7 @@ class CoreModel final : public CoreUplink {
   bool draw_link_loss(const RouteTable::NextHop& link, FaultDirection direction, ByteView packet, bool is_probe);
 
   Duration session_timeout_;
+  Duration update_interval_;
   EventQueue& events_;
   FabricModel& fabric_;
   std::deque<VirtualGateway>& gateways_;

@@ -45,9 +45,9 @@ STACKBOND_PLAN_FIELDS(CoreScope, router_index, family, gateway_index, direction,
 STACKBOND_PLAN_FIELDS(Disturbance, kind, start, duration, host, peer, thread_index, trigger, degradation,
                       ledger_degradation, core_scope, route_delay);
 STACKBOND_PLAN_FIELDS(OperatorChange, kind, start, site_index, rate_kbps);
-STACKBOND_PLAN_FIELDS(SimulationPlan, scenario, disturbances, changes, router_count, session_timeout, max_clock_drift,
-                      is_crash_announced, recovery_deadline, is_lossless, max_added_delay, idle_timeout,
-                      max_term_datagram_count);
+STACKBOND_PLAN_FIELDS(SimulationPlan, scenario, disturbances, changes, router_count, session_timeout,
+                      route_update_interval, max_clock_drift, is_crash_announced, recovery_deadline, is_lossless,
+                      max_added_delay, idle_timeout, max_term_datagram_count);
 
 template <typename T>
 concept PlanStruct = requires {

@@ -9,8 +9,10 @@ constexpr Duration max_drain_duration = 5s;
 constexpr Duration max_route_delay = 30s;
 // Beyond Gateway::shutdown_timeout. Each restarted gateway waits for it.
 constexpr Duration max_restart_route_delay = 13s;
+// Less than the time between the exits of two gateways.
+constexpr Duration max_restart_kernel_delay = 900ms;
 // A flow that returns sooner cannot be told from one whose old path is slower.
-constexpr Duration min_rehash_interval = 100ms;
+constexpr Duration min_route_duration = 100ms;
 // Longer than any run.
 constexpr Duration forever = 1000s;
 // After the last route change.
@@ -72,6 +74,10 @@ void add_late_drains(RandomStream& random, SimulationPlan& plan) {
   if (!is_frozen) plan.scenario.duration += delay;
   if (random.draw_index(2) == 0)
     plan.disturbances.push_back(draw_route_delay(random, plan, random.draw_log_uniform(10ms, max_route_delay)));
+  // One gateway's late change can undo another's at any time.
+  if (std::ranges::any_of(plan.disturbances,
+                          [](const auto& entry) { return entry.core_scope.gateway_index.has_value(); }))
+    plan.route_update_interval = min_route_duration;
 }
 
 // The flows move between a router that uses the successor and one that still uses the previous holder.
@@ -81,9 +87,9 @@ void add_returning_flows(RandomStream& random, SimulationPlan& plan) {
   plan.scenario.traffic.interactive_interval = random.draw_log_uniform(2ms, 20ms);
   Duration time = first_drain_time + plan.scenario.stall_limit;
   for (size_t count = 1 + random.draw_index(4); count > 0; --count) {
-    const Duration duration = random.draw_log_uniform(min_rehash_interval, 2s);
+    const Duration duration = random.draw_log_uniform(min_route_duration, 2s);
     plan.disturbances.push_back({.kind = DisturbanceKind::flow_rehash, .start = time, .duration = duration});
-    time += duration + random.draw_log_uniform(min_rehash_interval, 2s);
+    time += duration + random.draw_log_uniform(min_route_duration, 2s);
   }
   plan.disturbances.push_back(
       {.kind = DisturbanceKind::gateway_drain,
@@ -100,7 +106,9 @@ void add_returning_flows(RandomStream& random, SimulationPlan& plan) {
 // Each gateway gets SIGTERM in turn, after one server.
 void add_late_restarts(RandomStream& random, SimulationPlan& plan) {
   const Duration delay = random.draw_log_uniform(10ms, max_restart_route_delay);
-  plan.disturbances.push_back(draw_route_delay(random, plan, delay));
+  Disturbance& late_router = plan.disturbances.emplace_back(draw_route_delay(random, plan, delay));
+  // Otherwise a router could apply the exits of two gateways at once, and have no route.
+  if (late_router.core_scope.gateway_index) late_router.route_delay = std::min(delay, max_restart_kernel_delay);
   plan.scenario.faults.push_back({.kind = FaultKind::rolling_restart,
                                   .start = first_drain_time + random.draw_duration(1s),
                                   .server_indexes = {0},

@@ -95,6 +95,8 @@ struct SimulationPlan {
   size_t router_count = 1;
   // A router withdraws a silent gateway's routes after this time. The default is that of BFD in the files of `init`.
   Duration session_timeout = 200ms;
+  // The routers read the announcements and change their routes at this interval.
+  Duration route_update_interval = 10ms;
   // Each host draws a drift between the negative and the positive value.
   double max_clock_drift = 0;
   // A crashing host closes its TCP connections, as after SIGKILL. Otherwise it is silent, as after a power loss.
