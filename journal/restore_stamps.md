@@ -34,8 +34,8 @@ removal, a later epoch meant a resumption, and traffic meant an enrolment.
 - A gateway without the ledger can learn an address from an owner's claim, which has no stamp. It ranks just above what the other
   copies show.
 - Values that 0.3.0 wrote have no stamp. `legacy_stamps.cpp` gives them that release's rank when a restore reads them, below every
-  real stamp. That rank is the copy's, not the value's. So if a token was issued before the upgrade and is used between two restores,
-  the second restore can make it unused again. The opposite order would keep the bug that revives a revoked key.
+  real stamp. That rank is the copy's, not the value's, so at first a token from before the upgrade that was used between two restores
+  became unused again. Such a use now also outranks every copy that still has that token, or that rotation.
 - Without a survivor, the ids and epochs skip by the clock.
 
 ## Tests
@@ -46,4 +46,4 @@ copies shuffled.
 
 The first 300 seeds passed at once, and that was misleading. Three of the next four ranges failed within 500 seeds: a removal in one
 history and a later routed prefix in another left a removed subscriber with that prefix, because `mark_removed` took a
-missing address for a finished removal. After that fix, 60,000 new seeds from 910000000 passed, at about 5 ms each.
+missing address for a finished removal. After that fix, 60,000 new seeds from 910000000 passed, at about 5 ms each, and 50,000 from 920000000 on the final code.

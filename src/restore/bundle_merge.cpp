@@ -56,6 +56,9 @@ std::vector<ParsedCopy> parse_copies(BundleId id, const std::vector<BundleCopy>&
     }
     if (fence.is_fence()) stamp_claimed_address(previous, fence);
   }
+  for (ParsedCopy& parsed : parsed_copies) {
+    for (const ParsedCopy& other : parsed_copies) raise_legacy_completion(other.record, parsed.record);
+  }
   return parsed_copies;
 }
 

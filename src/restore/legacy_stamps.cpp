@@ -61,6 +61,25 @@ void add_legacy_stamps(const ledger::Stamp& copy_stamp, ledger::BundleRecord& re
   record.clear_setting_origins();
 }
 
+void raise_legacy_completion(const ledger::BundleRecord& other, ledger::BundleRecord& record) {
+  const auto raise_stamps = [&](std::initializer_list<Setting> settings, Setting cause) {
+    const ledger::Stamp* const command = find_stamp(other, cause);
+    if (command == nullptr || !command->has_legacy_epoch()) return;
+    for (const Setting setting : settings) {
+      const ledger::Stamp* const own_stamp = find_stamp(record, setting);
+      if (own_stamp == nullptr || own_stamp->completion_epoch() == 0) continue;
+      ledger::Stamp stamp = *command;
+      stamp.set_completion_epoch(own_stamp->completion_epoch());
+      if (get_rank(stamp) > get_rank(*own_stamp)) set_stamp(record, setting, std::move(stamp));
+    }
+  };
+  if (record.enrolment().is_used() && !other.enrolment().is_used() &&
+      record.enrolment().secret_hash() == other.enrolment().secret_hash())
+    raise_stamps({Setting::public_key, Setting::next_public_key, Setting::enrolment}, Setting::enrolment);
+  if (!record.public_key().empty() && record.public_key() == other.next_public_key())
+    raise_stamps({Setting::public_key, Setting::next_public_key}, Setting::next_public_key);
+}
+
 std::optional<ledger::Stamp> find_legacy_stamp(const KeyValue& entry) {
   ledger::OutagePolicyRecord policy;
   if (entry.key != outage_policy_key || !policy.ParseFromString(entry.value) || !policy.has_origin())

@@ -11,6 +11,10 @@ namespace stackbond {
 // `copy_stamp`. Clears the origins.
 void add_legacy_stamps(const ledger::Stamp& copy_stamp, ledger::BundleRecord& record);
 
+// A legacy stamp is that of a copy, so one token or rotation has several. If `record` has completed one that `other`
+// still has, this ranks the completion above `other`. Both must have passed add_legacy_stamps().
+void raise_legacy_completion(const ledger::BundleRecord& other, ledger::BundleRecord& record);
+
 // Returns the origin of the outage policy `entry` as a stamp, or nothing for any other value.
 std::optional<ledger::Stamp> find_legacy_stamp(const KeyValue& entry);
 

@@ -114,6 +114,36 @@ TEST_F(MigrationTest, RanksAStampedChangeAboveEveryUnstampedCopy) {
   EXPECT_EQ(restore_record(id).down_rate_kbps(), 5000);
 }
 
+TEST_F(MigrationTest, KeepsASitesUseOfAnUnstampedTokenOrKeyUnlessTheNewerBackupHasReplacedThat) {
+  for (const bool is_rotation : {false, true}) {
+    LedgerCopy backup = read_release_backup("eae0d1e", "outdated.backup");
+    const BundleId id{static_cast<uint32_t>(
+        std::stoul(get_entry(backup, make_name_key(is_rotation ? "rotating" : "orchard")).value))};
+    restore_.ledgers = {backup};
+    restore_.pages.clear();
+    replace_ledger();
+    ledger_.edit_record(id, [&](ledger::BundleRecord& record) {
+      is_rotation ? complete_rotation(record) : complete_enrolment(record, "enrolled");
+    });
+    const ledger::BundleRecord completed = ledger_.read_record(id);
+    ASSERT_FALSE(completed.public_key().empty());
+    restore_.pages = {ledger_.copy_server({id})};
+    change_entry<ledger::BundleRecord>(backup, make_bundle_key(id),
+                                       [](auto& record) { record.set_up_rate_kbps(2000); });
+    restore_.ledgers = {backup};
+    for (const Setting setting : {Setting::public_key, Setting::next_public_key, Setting::enrolment})
+      EXPECT_TRUE(has_equal_setting(restore_record(id), completed, setting))
+          << is_rotation << int{to_underlying(setting)};
+    change_entry<ledger::BundleRecord>(backup, make_bundle_key(id), [](ledger::BundleRecord& record) {
+      record.set_public_key("replacement");
+      record.clear_next_public_key();
+      record.mutable_enrolment()->set_secret_hash("replacement");
+    });
+    restore_.ledgers = {backup};
+    EXPECT_EQ(restore_record(id).public_key(), "replacement");
+  }
+}
+
 TEST_F(MigrationTest, DeletesAServerOnlyIfALineageOrACopyHasReachedItsRevision) {
   LedgerCopy backup = read_release_backup("eae0d1e", "outdated.backup");
   const std::string key = make_member_key(ServerId{77});
