@@ -66,6 +66,8 @@ on OpenSSL's MD5, against 167 for the wrapper, with a table of 60 attributes. RF
   impossible.
 - Only an Interim-Update that had failed on a server led to a repeated Stop. In seed 903003591 a paused server answered the first copy,
   and applied the third after the Stop. Any retransmission counts.
+- Confirmed rejections outlasted an outage. In seeds 911004566 and 914004938 a closed account had three, was opened during a pause of
+  the server, and was suspended by one more from a failed database. An unanswered request resets the count.
 - A planted defect that sent a record before its account was stored passed 300 seeds, until the leader crashed right after a request.
 
 ## Limits

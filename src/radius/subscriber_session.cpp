@@ -191,6 +191,8 @@ std::optional<Answer> SubscriberSession::finish_access_request(const RequestResu
   if (request_->id == current_id_) {
     Subscriber& subscriber = *find_current();
     if (!result.response) {
+      // The account may be opened again during an outage, so its earlier rejections confirm no later one.
+      if (rejections_) rejections_->confirmed_count = 0;
       next_request_ = {context_.time + 2 * SubscriberAccount::retry_delay, Priority::retry};
     } else if (result.response->code == Code::access_accept) {
       handle_acceptance(subscriber, result.server_index);
