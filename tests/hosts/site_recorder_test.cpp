@@ -30,8 +30,10 @@ class SiteRecorderTest : public HistoryTest {
     EventSink& sink = checker.add_sink();
     Findings findings = record_events(sink);
     for (const Event& event : deployment_events_) sink.record_event(event);
-    sink.record_event({35s, 0, down_});
-    sink.record_event({35s, 0, up_});
+    for (CountersRead counters : {down_, up_}) {
+      counters.billed_bytes = sum_received_bytes(counters.direction);
+      sink.record_event({35s, 0, counters});
+    }
     record_deployment_faults(plan_.scenario, selections_, {}, sink);
     return findings += checker.finish();
   }
