@@ -1,6 +1,9 @@
 # Each script is one test. README.md describes them.
 file(STRINGS long_scripts.txt long_scripts)
 file(GLOB scripts CONFIGURE_DEPENDS *.py)
+# These also run with FRR as the routers, under the same label.
+set(frr_scripts late_router_drops_packets_in_drain router_carrier_loss_acknowledges_lost_packets
+  router_keeps_dead_default_route routers_loop_packets_in_handover slow_bfd_prolongs_takeover status_hides_router_sessions)
 foreach(script ${scripts})
   get_filename_component(name ${script} NAME_WE)
   add_test(NAME Faults.${name} COMMAND /usr/bin/python3 -B ${script} --compare WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
@@ -18,6 +21,11 @@ foreach(script ${scripts})
   endif()
   set_tests_properties(Faults.${name} PROPERTIES LABELS ${label} ENVIRONMENT BIN=${PROJECT_BINARY_DIR}/bin
     PROCESSORS ${processor_count} PROCESSOR_AFFINITY ON)
+  if(name IN_LIST frr_scripts)
+    add_test(NAME Faults.${name}.frr COMMAND /usr/bin/python3 -B ${script} --compare WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    set_tests_properties(Faults.${name}.frr PROPERTIES LABELS ${label} PROCESSORS 3 PROCESSOR_AFFINITY ON
+      ENVIRONMENT "BIN=${PROJECT_BINARY_DIR}/bin;ROUTER_DAEMON=frr")
+  endif()
 endforeach()
 # The longest tests start first, so that the others fill the processors until the end.
 set_tests_properties(Faults.restore_frees_address_in_use
@@ -32,12 +40,4 @@ foreach(variant short single control)
     WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
   set_tests_properties(${name} PROPERTIES LABELS faults PROCESSORS 3 PROCESSOR_AFFINITY ON
     ENVIRONMENT BIN=${PROJECT_BINARY_DIR}/bin)
-endforeach()
-# These also run with FRR as the routers.
-foreach(name router_carrier_loss_acknowledges_lost_packets routers_loop_packets_in_handover
-    slow_bfd_prolongs_takeover status_hides_router_sessions)
-  add_test(NAME Faults.${name}.frr COMMAND /usr/bin/python3 -B tests/faults/${name}.py --compare
-    WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
-  set_tests_properties(Faults.${name}.frr PROPERTIES LABELS faults PROCESSORS 3 PROCESSOR_AFFINITY ON
-    ENVIRONMENT "BIN=${PROJECT_BINARY_DIR}/bin;ROUTER_DAEMON=frr")
 endforeach()
