@@ -69,7 +69,8 @@ and the path's full-size probe covers the rounds between. Those probes have 80 b
 
 ## Cost
 
-With two routers and both families, a holder's thread writes about 11 probes per round, and half a probe per held shard (computed). It wrote 2. A batch with
+With two routers and both families, a holder's thread writes 14 probes per round, and half a probe per held shard (computed). It wrote 2. Link probes at first took only every fourth round, which
+missed a forwarder's link failure of under 100 ms. A batch with
 both families is followed by two probes.
 
 ## Evidence

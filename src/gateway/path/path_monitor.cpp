@@ -139,14 +139,8 @@ void PathMonitor::start_round(TimePoint now) {
   for (auto& [shard_id, shard] : shards_) shard.advance_round();
   select_primary_targets();
   upstream_.advance_round();
-  for (size_t number = 0; number < paths_.size(); ++number) {
-    RouterPath& path = paths_[number];
-    const bool needs_link_probe = !upstream_.is_usable() || std::ranges::any_of(shards_, [&](const auto& entry) {
-      return entry.second.is_awaiting_route(number);
-    });
-    path.write_probes(rounds_.get_round(), select_idle_source(path), needs_link_probe, /*needs_sweep=*/holds_shard(),
-                      writer_);
-  }
+  for (RouterPath& path : paths_)
+    path.write_probes(rounds_.get_round(), select_idle_source(path), /*needs_sweep=*/holds_shard(), writer_);
   for (auto& [shard_id, shard] : shards_) shard.write_probes(writer_);
 }
 

@@ -13,7 +13,8 @@ constexpr int unstable_round_count = count_rounds(2 * timing::heartbeat_interval
 constexpr int route_retry_round_count = count_rounds(10s);
 constexpr int route_expiry_round_count = 3 * route_retry_round_count;
 constexpr int max_route_silence = count_rounds(std::chrono::days(1));
-constexpr uint64_t background_round_interval = 4;
+// In rounds.
+constexpr uint64_t idle_sweep_interval = 4;
 
 static_assert((unstable_round_count + 1) * probe_interval + 2 * timing::heartbeat_interval < timing::progress_timeout);
 
@@ -47,10 +48,8 @@ void RouterPath::retry_failed_route() {
   if (has_recovered || idle_round_count_ >= route_retry_round_count) earlier_route_silence_ = route_silence_;
 }
 
-void RouterPath::write_probes(uint64_t round, const std::optional<IpAddress>& idle_source, bool needs_link_probe,
-                              bool needs_sweep, ProbeWriter& writer) {
-  const bool is_background_round =
-      (round + label_.router_index) % background_round_interval == (label_.is_ipv4 ? 0 : 2);
+void RouterPath::write_probes(uint64_t round, const std::optional<IpAddress>& idle_source, bool needs_sweep,
+                              ProbeWriter& writer) {
   if (primary_target_) {
     ProbeTarget target = *primary_target_;
     target.label.is_primary = true;
@@ -61,11 +60,10 @@ void RouterPath::write_probes(uint64_t round, const std::optional<IpAddress>& id
   }
   const std::optional<IpAddress> link_address = core_port_.find_link_address(label_.router_index, label_.is_ipv4);
   const std::optional<IpAddress> source = primary_target_ ? primary_target_->source : idle_source;
-  const bool is_link_in_doubt = link_.has_ever_returned() && link_.get_silent_round_count() > 0;
   if (!link_address || !source) {
     link_ = {};
     link_target_.reset();
-  } else if (needs_link_probe || is_background_round || is_link_in_doubt || !primary_.is_returning()) {
+  } else {
     link_target_ = {*source, *link_address, {}, label_};
     link_target_->label.kind = ProbeKind::link;
     link_target_->label.flow = link_.select_flow(round);
@@ -76,7 +74,7 @@ void RouterPath::write_probes(uint64_t round, const std::optional<IpAddress>& id
   const bool has_route = primary_.has_ever_returned() && !primary_.has_failed();
   const ProbeSeries& control = has_route ? primary_ : link_;
   if (!control.has_ever_returned() || control.get_silent_round_count() > 0) return;
-  sweep_.advance_round(control, needs_sweep || is_background_round);
+  sweep_.advance_round(control, needs_sweep || round % idle_sweep_interval == 0);
   ProbeTarget target = has_route ? primary_target_.value() : link_target_.value();
   target.label.flow = control.get_flow();
   sweep_.write_probes(target, writer);

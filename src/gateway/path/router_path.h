@@ -20,10 +20,9 @@ class RouterPath {
   void set_primary_target(const std::optional<ProbeTarget>& target);
   // `was_stalled` means that the previous round is long ago.
   void advance_round(bool was_stalled);
-  // `idle_source` is a source address for the link probes of a thread without a route. The two flags ask for link
-  // probes and for new source ports in every round, instead of in every fourth.
-  void write_probes(uint64_t round, const std::optional<IpAddress>& idle_source, bool needs_link_probe,
-                    bool needs_sweep, ProbeWriter& writer);
+  // `idle_source` is a source address for the link probes of a thread without a route. With `needs_sweep`, every round
+  // tests a new source port.
+  void write_probes(uint64_t round, const std::optional<IpAddress>& idle_source, bool needs_sweep, ProbeWriter& writer);
   void record_return(const ProbeLabel& label, uint64_t age);
   // Counts the round with `age` for the loss ratio.
   void count_round(uint64_t age);

@@ -191,11 +191,6 @@ std::optional<ShardProbes::Candidate> ShardProbes::find_candidate(size_t path_nu
   return best;
 }
 
-bool ShardProbes::is_awaiting_route(size_t path_number) const {
-  return probing_.blocks != BlockProbing::none && has_addresses(path_number) &&
-         !routes_[path_number].block.series.is_returning();
-}
-
 bool ShardProbes::has_lost_route(size_t path_number) const { return routes_[path_number].arrivals.has_failed(); }
 
 RouteReturns ShardProbes::get_route_returns(size_t path_number) const {

@@ -38,9 +38,7 @@ class ShardProbes {
   [[nodiscard]] std::optional<Candidate> find_candidate(size_t path_number) const;
   [[nodiscard]] const std::vector<ProbeAddresses>& get_addresses(bool is_ipv4) const { return addresses_[is_ipv4]; }
   [[nodiscard]] bool is_held() const { return probing_.blocks == BlockProbing::held; }
-  // Returns whether the block probes on the path are sent in every round, because they are not known to return.
-  [[nodiscard]] bool is_awaiting_route(size_t path_number) const;
-  // Returns whether they have not even returned through another gateway for progress_timeout.
+  // Returns whether the block probes have not even returned through another gateway for progress_timeout.
   [[nodiscard]] bool has_lost_route(size_t path_number) const;
   [[nodiscard]] bool has_arrivals(size_t path_number) const {
     return routes_[path_number].arrivals.has_ever_returned() && !has_lost_route(path_number);
