@@ -55,7 +55,10 @@ Each etcd cluster identifier has its own section, so no fold crosses a restore.
 ## What cannot be known
 
 If a gateway fails after it has handed out packets that no copy has, those may have come from the core or from another gateway, whose
-passed packets then look lost. The account takes the lower total. The difference lies in that gateway's listed outage.
+passed packets then look lost. The account takes the lower total, except for packets that the receiver had waited for over 1 s (`expired_count`). The difference lies in that gateway's listed outage.
+
+**The last packets of a host that dies.** A packet that has reached it, and whose count has not left it, gives every survivor the same input as no packet.
+A count before the packet is impossible, and any later copy leaves such an interval. The listed outage starts early enough to include it.
 
 **Bytes that only the owner and the site have seen.** An owner that loses its memory before a surviving host has its count, and a site that loses
 its own before it reaches the next owner, leave the survivors the same input whether the last packets were sent or not. Billing them could overstate,
@@ -70,6 +73,25 @@ A late row can explain an `unconfirmed` packet, so that count can fall. The metr
 A standby that reaches nobody, drops packets and exits took its counts with it. Because a merge is idempotent, it simply appends its reports to
 a file in `/run`, and the next process sends them again (`UncountedLossTest.Standby*`).
 
+## The kernel as a writer
+
+After a crash of only the process, the BPF program has seen every packet, and with the plain-IP port it goes on counting until the routers switch. systemd keeps its
+array for the next process, which writes the total into its predecessor's row. What exceeds that process's `read_total` is `unconfirmed`.
+
+| Option | Verdict |
+|---|---|
+| Find the array through the tc filter that is still attached | It needs `CAP_SYS_ADMIN`. |
+| Count only before the segmentation device | A virtual machine's aggregates have no exact count, and the error would grow for the life of the process. |
+| Count only behind it | The device ends with the process. |
+| Count behind it, and keep the estimate of what has not come out | Chosen. It costs two atomic additions on a cache line that the policer writes anyway. That was not measured. |
+| Store an offset to the row's `entered_count` | It doubles the packets of a row that started after the last report. |
+
+With 1,000 packets per second and a pause of 100 ms before the kill, 177 to 271 packets were lost, and 12 runs in a row counted exactly that many (real processes). Two earlier
+runs on a busy machine counted 1 and 2 fewer than the core had sent. The cause was not found. The test compares with the packets that the switch has seen.
+A bundle for which the process has never counted anything has no row, and is not covered. The Geneve socket and a TUN device end with the process.
+
 ## Evidence
 
-`AccountMergeTest` compares random histories with a model that counts each packet. EVIDENCE
+`AccountMergeTest` compares random histories with a model that counts each packet, and passed 50,000 seeds (`STACKBOND_SEED_COUNT=50000`). With
+bytes and falling figures judged, `simulate-random --seed 751000001 --count 5000` had no wrong counter (simulated). The two billing scripts of a host's crash and pause and
+`second_restore_loses_usage` pass on real processes. `reported_packets_fall` passes too, but its fault at eae0d1e is intermittent, and did not show in four runs there.

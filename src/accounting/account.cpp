@@ -87,8 +87,13 @@ std::vector<Remainder> compute_remainders(const AccountSection& section,
   const std::vector<GatewayRow>& rows = section.gateways;
   std::vector<Remainder> remainders;
   for (const GatewayRow& row : rows) {
-    Remainder remainder{row.get_queued_count(), row.passed_count};
-    for (auto [key, received_count] : section.receipts) {
+    uint64_t unread_count = row.arrived_total;
+    for (const GatewayRow& other : rows) {
+      if (other.key.process == row.key.process)
+        unread_count = std::min(unread_count, subtract_saturated(row.arrived_total, other.read_total));
+    }
+    Remainder remainder{row.get_queued_count() + unread_count, row.passed_count};
+    for (auto [key, received_count, expired_count] : section.receipts) {
       if (key.sender != row.key) continue;
       cancel_counts(remainder.passed_count, received_count);
       cancel_counts(remainder.queued_count, received_count);
@@ -119,7 +124,13 @@ std::vector<Remainder> compute_remainders(const AccountSection& section,
       const auto [tenure_index, process] = rows[index].key;
       if (tenure_index == holder.tenure_index || (tenure_index + 1 == holder.tenure_index && !has_taken_over) ||
           (tenure_index == holder.tenure_index + 1 && process == holder.process)) {
-        cancel_counts(remainders[index].passed_count, excess_count);
+        const auto receipt =
+            std::ranges::find(section.receipts, ReceiptRow::Key{rows[index].key, holder.process}, &ReceiptRow::key);
+        const uint64_t expired_count = receipt != section.receipts.end() ? receipt->expired_count : 0;
+        const uint64_t count = std::min({remainders[index].passed_count, excess_count,
+                                         subtract_saturated(rows[index].passed_count, expired_count)});
+        remainders[index].passed_count -= count;
+        excess_count -= count;
       }
     }
   }
@@ -195,6 +206,17 @@ GatewayRow& Account::get_gateway_row(Generation generation, RowKey writer) {
 void Account::count_received_packet(Generation generation, ReceiptRow::Key key) {
   AccountSection& section = get_row(sections_, generation);
   if (!is_folded(ReceiptRow{key}, section)) ++get_row(section.receipts, key).received_count;
+}
+
+void Account::expire_passed_packets(Generation generation, const AccountReader& reader) {
+  AccountSection& section = get_row(sections_, generation);
+  for (const GatewayRow& row : section.gateways) {
+    uint64_t received_count = 0;
+    for (const ReceiptRow& receipt : section.receipts)
+      received_count += receipt.key.sender == row.key ? receipt.received_count : 0;
+    if (received_count < row.passed_count && !(reader.is_active && reader.is_active(row.key.process)))
+      get_row(section.receipts, {row.key, reader.process}).expired_count = row.passed_count;
+  }
 }
 
 void Account::fold_rows(Generation generation, uint64_t end_index, Term end_term, Incarnation process) {

@@ -97,6 +97,9 @@ class Account {
   // Returns the row to which `writer` adds its counts. It keeps an earlier one until that has no queued packet.
   GatewayRow& get_gateway_row(Generation generation, RowKey writer);
   void count_received_packet(Generation generation, ReceiptRow::Key key);
+  // Records that the packets of inactive senders will not reach `reader` any more. Its failure then cannot explain
+  // them.
+  void expire_passed_packets(Generation generation, const AccountReader& reader);
 
   // Folds the gateway rows below `end_index`, and the terms below `end_term`. It keeps the latest term, the rows in
   // which `process` has queued packets, and the terms that still correct a gateway row.

@@ -45,12 +45,16 @@ struct GatewayRow {
   uint64_t no_owner_count = 0;
   uint64_t failover_count = 0;
   uint64_t sequence_error_count = 0;
+  // Both cover all rows of the process: what it has read from the core, and what its kernel has received. The gateway's
+  // next process writes the second, which is thus final.
+  uint64_t read_total = 0;
+  uint64_t arrived_total = 0;
 
   [[nodiscard]] uint64_t get_queued_count() const {
     return subtract_saturated(entered_count, handed_count + passed_count + queue_dropped_count + no_owner_count);
   }
   STACKBOND_FIELDS(key, entered_count, handed_count, passed_count, queue_dropped_count, no_owner_count, failover_count,
-                   sequence_error_count);
+                   sequence_error_count, read_total, arrived_total);
   friend bool operator==(const GatewayRow&, const GatewayRow&) = default;
 };
 
@@ -66,8 +70,10 @@ struct ReceiptRow {
 
   Key key;
   uint64_t received_count = 0;
+  // The sender's `passed_count` when the receiver last expected no more of them.
+  uint64_t expired_count = 0;
 
-  STACKBOND_FIELDS(key, received_count);
+  STACKBOND_FIELDS(key, received_count, expired_count);
   friend bool operator==(const ReceiptRow&, const ReceiptRow&) = default;
 };
 

@@ -4,9 +4,12 @@
 #include <sys/socket.h>
 #include <sys/timerfd.h>
 #include <sys/un.h>
+#include <unistd.h>
 
 #include <cstddef>
 #include <cstdlib>
+#include <cstring>
+#include <optional>
 
 #include "net/native_time.h"
 
@@ -15,9 +18,10 @@ namespace {
 
 constexpr uint64_t keepalives_per_timeout = 4;
 
-}  // namespace
+// The first descriptor that the service manager passes.
+constexpr int first_passed_descriptor = 3;
 
-void notify_service_manager(const std::string& state) {
+void send_notification(const std::string& state, std::optional<int> passed_descriptor) {
   const char* path = std::getenv("NOTIFY_SOCKET");
   if (path == nullptr) return;
   sockaddr_un address{.sun_family = AF_UNIX};
@@ -25,8 +29,38 @@ void notify_service_manager(const std::string& state) {
   // The abstract namespace.
   if (address.sun_path[0] == '@') address.sun_path[0] = '\0';
   const FileDescriptor descriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  sendto(descriptor.get(), state.data(), state.size(), MSG_DONTWAIT, reinterpret_cast<const sockaddr*>(&address),
-         static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + path_size));
+  iovec data{const_cast<char*>(state.data()), state.size()};
+  msghdr message{.msg_name = &address,
+                 .msg_namelen = static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + path_size),
+                 .msg_iov = &data,
+                 .msg_iovlen = 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  if (passed_descriptor) {
+    message.msg_control = control.data();
+    message.msg_controllen = control.size();
+    cmsghdr* const header = CMSG_FIRSTHDR(&message);
+    header->cmsg_len = CMSG_LEN(sizeof(int));
+    header->cmsg_level = SOL_SOCKET;
+    header->cmsg_type = SCM_RIGHTS;
+    std::memcpy(CMSG_DATA(header), &*passed_descriptor, sizeof(int));
+  }
+  sendmsg(descriptor.get(), &message, MSG_DONTWAIT);
+}
+
+}  // namespace
+
+void notify_service_manager(const std::string& state) { send_notification(state, std::nullopt); }
+
+void store_descriptor(const std::string& name, int descriptor) {
+  notify_service_manager("FDSTOREREMOVE=1\nFDNAME=" + name);
+  send_notification("FDSTORE=1\nFDPOLL=0\nFDNAME=" + name, descriptor);
+}
+
+FileDescriptor take_stored_descriptor(const std::string& name) {
+  const char* const process_id = std::getenv("LISTEN_PID");
+  const char* const names = std::getenv("LISTEN_FDNAMES");
+  if (process_id == nullptr || process_id != std::to_string(getpid()) || names == nullptr || names != name) return {};
+  return FileDescriptor(first_passed_descriptor);
 }
 
 ServiceNotifier::ServiceNotifier(EventLoop& loop, std::function<bool()> check_progress)

@@ -70,6 +70,27 @@ TEST(AccountTest, LastDeliveriesOfAFailedHolderExplainOnlyPacketsThatItCanHaveRe
   }
 }
 
+TEST(AccountTest, LastDeliveriesOfAFailedHolderExplainNoExpiredPacket) {
+  Account account =
+      make_account({}, {{.key = first_holder, .entered_count = 7, .passed_count = 7}, {.key = second_holder}});
+  account.expire_passed_packets(first_generation, {second_holder.process});
+  account.merge_account(
+      make_account({make_term(2, {.writer = second_holder}, {.received_count = 50, .is_final = true})},
+                   {{.key = first_holder, .entered_count = 9, .passed_count = 9}}));
+  EXPECT_EQ(count_unconfirmed_packets(account), 7);
+}
+
+TEST(AccountTest, KernelCountsWhatAFailedProcessHasNotReported) {
+  const RowKey later_key{2, first_holder.process};
+  Account account = make_account({}, {{.key = first_holder, .read_total = 0, .arrived_total = 30}});
+  account.merge_account(
+      make_account({make_term(1, {.handed_count = 20, .writer = later_key}, {.received_count = 24, .is_final = true})},
+                   {{.key = first_holder, .entered_count = 5, .handed_count = 5, .read_total = 5},
+                    {.key = later_key, .entered_count = 15, .handed_count = 15, .read_total = 20}}));
+  EXPECT_EQ(count_unconfirmed_packets(account), 6);
+  EXPECT_EQ(count_explained_packets(account), 30);
+}
+
 TEST(AccountTest, PassedPacketsArePendingWhileTheirSenderIsActive) {
   Account account = make_account({}, {{.key = first_holder, .entered_count = 3, .passed_count = 3}});
   account.count_received_packet(first_generation, {first_holder, second_holder.process});

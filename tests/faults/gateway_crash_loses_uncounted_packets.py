@@ -1,23 +1,100 @@
 #!/usr/bin/python3 -B
-"""Packets that are lost at a crashed host must be counted (the brief's third promise). --control crashes nothing."""
+"""Every packet that reaches a gateway's host must be counted, also if the gateway's process is killed.
+
+The holder is paused for 100 ms first, so that packets wait in its ring, and restarts as under systemd. The routes stay
+until the kill. --control kills nothing.
+"""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import time
+
+from fixture.recorded_group import Deployment, record_trigger, sum_packet_counters
+from fixture.runner import IS_CONTROL, format_result, run_test
+from fixture.system import SetupError, run_command
 
 
-from fixture.recorded_group import Lab, record_trigger, sum_packet_counters
-from fixture.runner import IS_CONTROL, Expected, run_test
+class SupervisedDeployment(Deployment):
+    """Gives each gateway the runtime directory and the descriptor store of its systemd unit."""
+
+    def __init__(self, site_count: int) -> None:
+        self.notification_sockets: dict[str, socket.socket] = {}
+        super().__init__(site_count)
+
+    def take_stored_descriptor(self, host: str) -> tuple[str, int] | None:
+        stored = None
+        try:
+            while True:
+                message, descriptors, _, _ = socket.recv_fds(self.notification_sockets[host], 4096, 1)
+                fields = dict(line.split("=") for line in message.decode().splitlines())
+                if fields.get("FDSTORE") == "1":
+                    stored = fields["FDNAME"], descriptors[0]
+        except BlockingIOError:
+            return stored
+
+    def start_service(self, host: str, service: str) -> None:
+        if service != "gateway":
+            super().start_service(host, service)
+            return
+        runtime_directory = self.directory / f"{host}-run"
+        socket_path = f"/run/{host}.notify"
+        if host not in self.notification_sockets:
+            runtime_directory.mkdir()
+            self.notification_sockets[host] = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+            self.notification_sockets[host].bind(socket_path)
+        environment = os.environ | {"RUNTIME_DIRECTORY": str(runtime_directory), "NOTIFY_SOCKET": socket_path}
+        stored = self.take_stored_descriptor(host)
+        script = f'LISTEN_FDS=1 LISTEN_FDNAMES={stored[0]} LISTEN_PID=$$ exec "$@" 3<&0' if stored else 'exec "$@"'
+        command = [self.get_program(host, service), "--config", self.get_file(host, "gateway.toml")]
+        with open(self.directory / f"{host}-gateway.log", "a") as log:
+            self.processes[host, service] = subprocess.Popen(
+                ["ip", "netns", "exec", host, "sh", "-c", script, "sh", *command],
+                stdin=stored[1] if stored else subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=environment,
+                start_new_session=True,
+            )
 
 
-def check_promise():
-    lab = Lab([["dsl", "dsl"]])
-    fault = {"kind": "gateway_crash", "gateway": lab.get_holder_index(0), "duration_s": 3}
+def count_arrivals(group: Deployment, address: str) -> None:
+    """The switch counts the flow's packets on their way from a router to a host."""
+    hosts = ", ".join(group.hosts)
+    rules = f"type filter hook forward priority 0; oifname {{ {hosts} }} ip daddr {address} counter name arrivals;"
+    run_command("nft -f -", "switch", input=f"table bridge test {{ counter arrivals {{}}; chain c {{ {rules} }}; }}")
+
+
+def read_arrival_count(group: Deployment) -> int:
+    output = json.loads(group.run_in_namespace("switch", "nft --json list counter bridge test arrivals"))
+    return int(output["nftables"][-1]["counter"]["packets"])
+
+
+def kill_gateway(group: Deployment, host: str) -> None:
+    group.signal_service(host, "gateway", signal.SIGSTOP)
+    time.sleep(0.1)
+    if IS_CONTROL:
+        group.signal_service(host, "gateway", signal.SIGCONT)
+    else:
+        group.restart_service(host, "gateway", signal.SIGKILL)
+
+
+def check_promise() -> tuple[bool, str]:
+    group = SupervisedDeployment(1)
+    holder = group.get_holder_host(0)
+    count_arrivals(group, group.read_bundle(0)["address"])
     (stream,), _, (counters,) = record_trigger(
-        lab, [lab.create_flow(0, "down", 1000)], lambda: IS_CONTROL or lab.apply_faults(fault), tail_s=5
+        group, [group.create_flow(0, "down", 1000, (200,))], lambda: kill_gateway(group, holder), tail_s=5
     )
-    print(
-        f"sent={len(stream.send_times)} received={len(stream.arrival_numbers)} counters={counters} "
-        f"outages={lab.read_bundle(0)['gateway_outages']}"
-    )
-    uncounted_count = len(stream.send_times) - sum_packet_counters(counters)
-    return (uncounted_count <= 0, f"expected 0 downstream packets in no counter; got {uncounted_count}")
+    missing_count = len(stream.list_missing_numbers())
+    arrival_count = read_arrival_count(group)
+    print(f"sent={len(stream.send_times)} {arrival_count=} {missing_count=} {counters=}")
+    if missing_count < 50 and not IS_CONTROL:
+        raise SetupError(f"only {missing_count} packets were lost with the process")
+    uncounted_count = arrival_count - sum_packet_counters(counters)
+    return uncounted_count == 0, format_result("0 downstream packets in no counter", uncounted_count)
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

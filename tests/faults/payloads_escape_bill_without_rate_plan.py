@@ -17,8 +17,8 @@ def check_promise():
             lab, 0 if IS_CONTROL else 0.3, min_received_bytes=1e6, advances_window=False
         )
         return (
-            received_bytes <= 1.05 * billed_bytes,
-            f"expected the site to receive at most down_bytes={billed_bytes}; got {received_bytes} bytes",
+            received_bytes <= 1.005 * billed_bytes,
+            f"expected at most 0.5% more than down_bytes={billed_bytes}; got {received_bytes} bytes",
         )
 
 

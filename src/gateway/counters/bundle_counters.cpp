@@ -10,7 +10,7 @@ RowKey BundleCounters::count_passed_packet() {
 }
 
 void BundleCounters::count_received_packet(RowKey sender) {
-  ++entered_count_;
+  ++added_.indirect_count;
   account_.count_received_packet(writer_->generation, {sender, writer_->key.process});
 }
 
@@ -80,15 +80,23 @@ void BundleCounters::fold_rows(uint64_t end_index) {
 
 const Account& BundleCounters::get_account() const {
   flush_counts();
+  if (term_) account_.expire_passed_packets(writer_->generation, writer_->make_reader());
   return account_;
+}
+
+std::optional<GatewayRow> BundleCounters::take_new_row() {
+  flush_counts();
+  if (std::exchange(taken_row_key_, row_key_) == row_key_) return std::nullopt;
+  return GatewayRow{.key = row_key_, .read_total = read_total_};
 }
 
 void BundleCounters::flush_counts() const {
   if (term_) account_.merge_term(writer_->generation, {term_->first, term_->second, holder_, owner_});
   const uint64_t handed_count = holder_.handed_count - std::exchange(flushed_handed_count_, holder_.handed_count);
-  if (entered_count_ == 0 && handed_count == 0 && added_ == RareCounts()) return;
+  if (read_count_ == 0 && handed_count == 0 && added_ == RareCounts()) return;
   GatewayRow& row = get_own_row();
-  row.entered_count += std::exchange(entered_count_, 0);
+  row.read_total = read_total_ += read_count_;
+  row.entered_count += std::exchange(read_count_, 0) + added_.indirect_count;
   row.handed_count += handed_count;
   row.queue_dropped_count += added_.queue_dropped_count;
   row.no_owner_count += added_.no_owner_count;
@@ -99,7 +107,10 @@ void BundleCounters::flush_counts() const {
 
 GatewayRow& BundleCounters::get_own_row() const {
   has_own_counts_ = true;
-  return account_.get_gateway_row(writer_->generation, writer_->key);
+  GatewayRow& row = account_.get_gateway_row(writer_->generation, writer_->key);
+  row_key_ = row.key;
+  row.read_total = read_total_;
+  return row;
 }
 
 }  // namespace stackbond

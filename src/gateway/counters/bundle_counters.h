@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "accounting/account.h"
 #include "wire/trunk.h"
 
@@ -9,6 +11,12 @@ namespace stackbond {
 struct CounterWriter {
   Generation generation{1};
   RowKey key{.process = Incarnation{1}};
+  // When each process, also this one, was last seen to move packets between gateways. The ShardCounters expire them.
+  std::map<Incarnation, TimePoint> activity_times;
+
+  [[nodiscard]] AccountReader make_reader() const {
+    return {key.process, [this](Incarnation process) { return activity_times.contains(process); }};
+  }
 };
 
 // A bundle's account at a gateway thread, and that thread's counts in it. The counts of the packet path are at the
@@ -18,10 +26,10 @@ class BundleCounters {
   explicit BundleCounters(const CounterWriter& writer) : writer_(&writer) {}
 
   // Downstream packets.
-  void count_entered_packets(uint64_t count) { entered_count_ += count; }
+  void count_read_packets(uint64_t count) { read_count_ += count; }
   void count_handed_packet() { ++holder_.handed_count; }
   void count_returned_packet() {
-    ++entered_count_;
+    ++added_.indirect_count;
     ++holder_.returned_count;
   }
   void count_queue_drops(uint64_t count) { added_.queue_dropped_count += count; }
@@ -57,6 +65,8 @@ class BundleCounters {
   void fold_rows(uint64_t end_index);
 
   [[nodiscard]] const Account& get_account() const;
+  // Returns the key and the `read_total` of this thread's latest row, once per row.
+  std::optional<GatewayRow> take_new_row();
   [[nodiscard]] const HolderCounts& get_term_counts() const { return holder_; }
   // The account has counts of which this thread may have the only copy.
   void mark_own_counts() { has_own_counts_ = true; }
@@ -68,6 +78,8 @@ class BundleCounters {
 
  private:
   struct RareCounts {
+    // From another gateway or an owner.
+    uint64_t indirect_count = 0;
     uint64_t queue_dropped_count = 0;
     uint64_t no_owner_count = 0;
     uint64_t failover_count = 0;
@@ -80,13 +92,17 @@ class BundleCounters {
   GatewayRow& get_own_row() const;
 
   // This and `added_` are not yet in this thread's GatewayRow.
-  mutable uint64_t entered_count_ = 0;
+  mutable uint64_t read_count_ = 0;
   HolderCounts holder_;
   mutable RareCounts added_;
   OwnerCounts owner_;
   // The term that `holder_` and `owner_` belong to, and its session.
   std::optional<std::pair<Term, SessionId>> term_;
   mutable uint64_t flushed_handed_count_ = 0;
+  mutable uint64_t read_total_ = 0;
+  // The row of the latest count, and the latest result of take_new_row().
+  mutable RowKey row_key_;
+  RowKey taken_row_key_;
   mutable bool has_own_counts_ = false;
   Term fold_term_;
   const CounterWriter* writer_;

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/ids.h"
 
 namespace stackbond {
 
@@ -16,6 +17,8 @@ class CountArchive {
   virtual Bytes read_bytes(const std::string& name) = 0;
   virtual void append_bytes(const std::string& name, ByteView bytes) = 0;
   virtual void remove_bytes(const std::string& name) = 0;
+  // Returns how many of the bundle's packets the kernel had received for the previous process, or 0 if that is unknown.
+  [[nodiscard]] virtual uint64_t get_previous_arrival_count(BundleId /*bundle_id*/) const { return 0; }
 };
 
 }  // namespace stackbond

@@ -30,13 +30,15 @@ void CountReporter::send_changes(bool is_serving) {
   is_archiving_ = context_.options.count_archive && (!is_serving || !keeper_version);
   witness::CountWriter writer(fence_.get_shard_id(), witnesses.get_sender(), ++report_number_, *this);
   const size_t max_count = context_.is_stopping ? SIZE_MAX : standby::max_replication_batch_size;
-  get_queue().take_changes(max_count, [&](const FencedBundle& bundle) {
+  get_queue().take_changes(max_count, [&](FencedBundle& bundle) {
     if (!bundle.counters.has_own_counts()) return;
+    if (arrival_rows_) arrival_rows_->add_bundle(bundle);
     writer.add_account(bundle.id, bundle.counters.get_account().encode_bytes());
     report_time_ = context_.now;
     confirmation_time_ = no_deadline;
   });
   writer.flush();
+  if (arrival_rows_) arrival_rows_->save_rows();
 }
 
 void CountReporter::send_message(ByteView message) {
@@ -60,6 +62,7 @@ void CountReporter::load_archive() {
   });
   // Nothing could be read behind the record that a crash has truncated.
   if (!is_whole) clear_archive();
+  arrival_rows_.emplace(*context_.options.count_archive, archive_name_ + "-rows", fence_);
 }
 
 void CountReporter::clear_archive() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/counters/arrival_rows.h"
 #include "gateway/shard/shard_context.h"
 
 namespace stackbond {
@@ -36,6 +37,8 @@ class CountReporter {
   std::string archive_name_;
   size_t archive_size_ = 0;
   bool is_archiving_ = false;
+  // Empty without an archive.
+  std::optional<ArrivalRows> arrival_rows_;
 };
 
 }  // namespace stackbond

@@ -29,7 +29,7 @@ void ShardCounters::count_dropped_packet(BundleId bundle_id) {
 }
 
 RowKey ShardCounters::count_passed_packet(BundleId bundle_id) {
-  activity_times_[writer_.key.process] = context_.now;
+  writer_.activity_times[writer_.key.process] = context_.now;
   return get_counted_bundle(bundle_id).counters.count_passed_packet();
 }
 
@@ -60,7 +60,7 @@ void ShardCounters::start_tenure(bool is_exact) {
 
 void ShardCounters::merge_counts(const witness::Counts& counts) {
   for (const auto& [bundle_id, account] : counts.accounts) {
-    if (fence_.get_bundle(bundle_id).merge_account(account)) activity_times_[counts.source] = context_.now;
+    if (fence_.get_bundle(bundle_id).merge_account(account)) writer_.activity_times[counts.source] = context_.now;
   }
 }
 
@@ -69,7 +69,8 @@ void ShardCounters::poll(bool is_serving) {
   writer_.key.tenure_index = record_.get_record().tenure_index();
   if (context_.now < next_report_time_ && !context_.is_stopping) return;
   next_report_time_ = context_.now + standby::heartbeat_interval;
-  std::erase_if(activity_times_, [&](const auto& entry) { return entry.second <= context_.now - activity_timeout; });
+  std::erase_if(writer_.activity_times,
+                [&](const auto& entry) { return entry.second <= context_.now - activity_timeout; });
   reporter_.send_changes(is_serving);
   if (reporter_.is_confirmed()) has_unique_counts_ = false;
   if (is_serving && store_.is_merged()) fold_rows();
@@ -91,10 +92,6 @@ bool ShardCounters::is_saved(bool is_serving) const {
   if (context_.directory.get_gateway_count() <= 1) return true;
   // A holder that is cut off may have been replaced. Only a witness can take its counts to the successor.
   return reporter_.is_confirmed() || (!is_serving && !has_unique_counts_);
-}
-
-AccountReader ShardCounters::make_reader() const {
-  return {writer_.key.process, [this](Incarnation process) { return activity_times_.contains(process); }};
 }
 
 }  // namespace stackbond

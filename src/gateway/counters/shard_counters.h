@@ -33,7 +33,7 @@ class ShardCounters {
 
   // Returns whether this thread's counts would survive its end, or nobody can take them.
   [[nodiscard]] bool is_saved(bool is_serving) const;
-  [[nodiscard]] AccountReader make_reader() const;
+  [[nodiscard]] AccountReader make_reader() const { return writer_.make_reader(); }
 
  private:
   FencedBundle& get_counted_bundle(BundleId bundle_id);
@@ -46,8 +46,6 @@ class ShardCounters {
   AccountStore store_{context_, fence_};
   CountReporter reporter_{context_, fence_};
   uint64_t served_tenure_index_ = 0;
-  // When each process, also this one, was last seen to move packets between gateways.
-  std::map<Incarnation, TimePoint> activity_times_;
 
   TimePoint next_report_time_ = distant_past;
   // No successor has received some counts of this thread with a handover, and no count keeper has confirmed them.

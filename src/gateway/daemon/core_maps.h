@@ -37,6 +37,11 @@ struct __attribute__((aligned(64))) core_slot {
   __u32 bundle_id;
   // 0, or the bundle's IPv4 address if this is the slot of that address. A lookup then costs one cache miss, not three.
   __u32 ipv4_address;
+  // The gateway's next process reads the sum of these two and `bundle_id`, so a change of this structure needs another
+  // name in the descriptor store. The first has every packet for a ring. The second has those since then that were
+  // sent to the segmentation device, which ends with the process.
+  __u64 arrived_count;
+  __u64 redirected_count;
 };
 
 // Neighbouring addresses get neighbouring slots. `address` is in host byte order.

@@ -289,13 +289,18 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
   if (entry == no_slot_index || is_reserved_destination(&header)) return verdict_foreign;
   if (is_probe) return take_foreign_probe(packet, offset, size, &probe);
   if (slot_index == 0) return verdict_unassigned;
-  if (flags & flag_lookup_only) return verdict_assigned;
+  const __u32 count = count_segments(packet, size, segment_size);
+  if (flags & flag_lookup_only) {
+    __sync_fetch_and_add(&slot->redirected_count, count);
+    return verdict_assigned;
+  }
+  slot->redirected_count = 0;
+  __sync_fetch_and_add(&slot->arrived_count, count);
 
   void* ring = find_element(&rings, thread_index);
   struct core_thread* thread = find_element(&threads, thread_index);
   if (!ring || !thread) return verdict_unassigned;
   const __u64 now = bpf_ktime_get_coarse_ns();
-  const __u32 count = count_segments(packet, size, segment_size);
   if (!admit_packets(&slot->next_time_ns, (__u64)count * slot->packet_interval_ns, now)) {
     count_drops(slot_index, slot, count, 0);
     return verdict_taken;
@@ -321,7 +326,7 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
 // Only the kernel knows whether a checksum is partial, and how it has coalesced packets. It completes and segments a
 // bundle's packet on the way to a device without offloads, on this CPU and before the next packet.
 static __always_inline int select_packet(struct __sk_buff* packet, __u32 offset) {
-  return steer_packet(packet, offset, packet->len - offset, 0, flag_lookup_only);
+  return steer_packet(packet, offset, packet->len - offset, packet->gso_size, flag_lookup_only);
 }
 
 // The transmit filter of that device. The result of 0 frees the packet.

@@ -345,6 +345,8 @@ CorePortSet::~CorePortSet() = default;
 
 CoreInterface& CorePortSet::get_port(size_t thread_index) { return *state_->ports.at(thread_index); }
 
+int CorePortSet::get_slot_descriptor() const { return state_->programs.get_slot_descriptor(); }
+
 void CorePortSet::add_pool(const IpPrefix& prefix) { state_->destinations.add_pool(prefix); }
 
 void CorePortSet::remove_pool(const IpPrefix& prefix) { state_->destinations.remove_pool(prefix); }

@@ -18,6 +18,8 @@ class CorePortSet {
   ~CorePortSet();
 
   [[nodiscard]] CoreInterface& get_port(size_t thread_index);
+  // Of the BPF array of core_slot.
+  [[nodiscard]] int get_slot_descriptor() const;
 
   // The host does not receive the packets for a pool, even for an address that no bundle has, unless it is reserved.
   void add_pool(const IpPrefix& prefix);

@@ -97,6 +97,8 @@ int CorePrograms::get_program_descriptor(CoreProgram program) const {
                              .at(static_cast<size_t>(program)));
 }
 
+int CorePrograms::get_slot_descriptor() const { return bpf_map__fd(object_->maps.slots); }
+
 void CorePrograms::add_writer(int socket_descriptor, size_t thread_index) const {
   uint64_t cookie = 0;
   socklen_t size = sizeof cookie;

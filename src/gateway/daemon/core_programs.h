@@ -41,6 +41,7 @@ class CorePrograms {
   }
   [[nodiscard]] uint64_t get_probe_token(size_t thread_index) const { return first_probe_token_ + thread_index; }
   [[nodiscard]] core_thread& get_thread(size_t index) const { return static_cast<core_thread*>(threads_.get())[index]; }
+  [[nodiscard]] int get_slot_descriptor() const;
   [[nodiscard]] uint32_t get_slot_count() const { return slot_count_; }
   [[nodiscard]] core_slot& get_slot(size_t index) const { return static_cast<core_slot*>(slots_.get())[index]; }
 

@@ -1,10 +1,44 @@
 #include "gateway/daemon/count_files.h"
 
+#include <bpf/bpf.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 
 #include <fstream>
 
+#include "gateway/daemon/core_maps.h"
+#include "net/bpf/bpf_calls.h"
+#include "net/service_notifier.h"
+
 namespace stackbond {
+namespace {
+
+constexpr const char* slot_descriptor_name = "core-slots";
+
+}  // namespace
+
+ArrivalCounts read_previous_arrivals() {
+  const FileDescriptor descriptor = take_stored_descriptor(slot_descriptor_name);
+  bpf_map_info map{};
+  uint32_t info_size = sizeof map;
+  if (!descriptor.is_open() || bpf_obj_get_info_by_fd(descriptor.get(), &map, &info_size) != 0 ||
+      map.value_size != sizeof(core_slot)) {
+    return {};
+  }
+  const MappedMemory memory = map_bpf_memory(descriptor.get(), 0, map.max_entries * sizeof(core_slot), PROT_READ);
+  ArrivalCounts counts;
+  for (const core_slot& slot : std::span(static_cast<const core_slot*>(memory.get()), map.max_entries)) {
+    if (slot.bundle_id != 0) counts[BundleId{slot.bundle_id}] += slot.arrived_count + slot.redirected_count;
+  }
+  return counts;
+}
+
+void store_slot_descriptor(int descriptor) { store_descriptor(slot_descriptor_name, descriptor); }
+
+uint64_t CountFiles::get_previous_arrival_count(BundleId bundle_id) const {
+  const auto entry = previous_arrivals_.find(bundle_id);
+  return entry != previous_arrivals_.end() ? entry->second : 0;
+}
 
 Bytes CountFiles::read_bytes(const std::string& name) {
   std::ifstream file(directory_ / name, std::ios::binary);

@@ -64,6 +64,8 @@ void DestinationTable::add_destination(size_t thread_index, const IpPrefix& pref
     ++used_slot_count_;
     core_slot& slot = programs_.get_slot(bundles[bundle_id].slot_index = slot_index);
     slot = {.thread_index = static_cast<uint32_t>(thread_index), .bundle_id = to_underlying(bundle_id)};
+    if (const auto count = threads_[thread_index].arrived_counts.extract(bundle_id))
+      slot.arrived_count = count.mapped();
     set_slot_rate(slot, CorePort::max_bundle_packet_rate);
   }
   BundleEntry& bundle = bundles[bundle_id];
@@ -89,7 +91,9 @@ void DestinationTable::remove_destination(size_t thread_index, const IpPrefix& p
   }
   if (!bundle->second.prefixes.empty()) return;
   collect_drops(thread_index, slot_index);
-  programs_.get_slot(slot_index).bundle_id = 0;
+  core_slot& slot = programs_.get_slot(slot_index);
+  if (slot.arrived_count > 0) threads_[thread_index].arrived_counts[bundle_id] = slot.arrived_count;
+  slot.bundle_id = 0;
   --used_slot_count_;
   bundles.erase(bundle);
 }

@@ -38,6 +38,8 @@ class DestinationTable {
   struct ThreadState {
     absl::flat_hash_map<BundleId, BundleEntry> bundles;
     absl::flat_hash_map<BundleId, CoreDrops> pending_drops;
+    // Of the bundles that have lost their slot.
+    absl::flat_hash_map<BundleId, uint64_t> arrived_counts;
   };
 
   // Returns 0 if all slots are in use.

@@ -35,7 +35,7 @@ static_assert(max_gateway_thread_count <= CorePortSet::max_thread_count);
 // The main thread. It announces the routes of the threads that carry the packets.
 class GatewayDaemon {
  public:
-  explicit GatewayDaemon(const GatewayConfig& config)
+  GatewayDaemon(const GatewayConfig& config, ArrivalCounts previous_arrivals)
       : announcer_(config.announce_device.empty() ? nullptr : std::make_unique<RouteAnnouncer>(config.announce_device)),
         bird_(config.bird),
         ports_(config.core_port, config.options.thread_count),
@@ -44,7 +44,8 @@ class GatewayDaemon {
     const uint32_t thread_count = config.options.thread_count;
     GatewayConfig thread_config = config;
     if (const char* const directory = std::getenv("RUNTIME_DIRECTORY"))
-      thread_config.options.count_archive = std::make_shared<CountFiles>(directory);
+      thread_config.options.count_archive = std::make_shared<CountFiles>(directory, std::move(previous_arrivals));
+    store_slot_descriptor(ports_.get_slot_descriptor());
     thread_config.options.fill_host_status = [this](management::GatewayStatus& status) {
       *status.mutable_routing() = bird_.get_status();
       status.set_silent_drop_cause(ports_.get_silent_drop_cause());
@@ -181,7 +182,7 @@ void store_final_accounts(const GatewayConfig& config, FinalAccounts accounts) {
 void run_gateway(const GatewayConfig& config, int termination_descriptor) {
   const GroupKeyWatcher key_watcher(config.group_key_path, config.options.group_key);
   const TcpTimerBackport tcp_timers;
-  GatewayDaemon daemon(config);
+  GatewayDaemon daemon(config, read_previous_arrivals());
   const auto read_config = [](const ConfigFile& file) { return ReloadedConfig{read_gateway_config(file).monitoring}; };
   const MonitoringService monitoring(config.file.value(),
                                      {config.options.trunk_address, config.options.group_key, {}, read_config});

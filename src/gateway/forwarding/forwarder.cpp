@@ -111,7 +111,7 @@ void Forwarder::handle_core_packets(std::span<const ByteView> packets, ByteView 
       ++counters_[GatewayCounter::unknown_destination_packets];
       continue;
     }
-    bundle->counters.count_entered_packets(1);
+    bundle->counters.count_read_packets(1);
     if (Shard& shard = get_shard(*bundle); shard.divert_packet) {
       // The ledger does not get this change, so that a stopping holder can finish its writes.
       bundle->changes->get_witness_queue().mark_urgent(*bundle);
@@ -164,7 +164,7 @@ void Forwarder::count_core_drops(const CoreDrops& drops) {
   counters_[GatewayCounter::flood_dropped_packets] += drops.flood_count;
   counters_[GatewayCounter::core_port_dropped_packets] += drops.overflow_count;
   FencedBundle& bundle = shard->fence.get_bundle(drops.bundle_id);
-  bundle.counters.count_entered_packets(count);
+  bundle.counters.count_read_packets(count);
   bundle.count_queue_drops(count);
 }
 
