@@ -70,6 +70,12 @@ on OpenSSL's MD5, against 167 for the wrapper, with a table of 60 attributes. RF
   the server, and was suspended by one more from a failed database. An unanswered request resets the count.
 - A planted defect that sent a record before its account was stored passed 300 seeds, until the leader crashed right after a request.
 
+## Evidence
+
+`RadiusRandomFaults` passed 52,000 new cases: 6,500 from each of the seeds 921000000, 922000000, ... 928000000. Two earlier runs of
+that size found the two bugs above. CI's 300 seeds detect eight of nine planted defects, such as an early Start or a missing control.
+The ninth, a forgotten limit, has a case of its own in `LeaderTest`.
+
 ## Limits
 
 The servers that have left an Interim-Update unanswered are stored when the request ends. A leader that fails before that

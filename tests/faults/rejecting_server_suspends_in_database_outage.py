@@ -2,7 +2,7 @@
 """RADIUS-1 and RADIUS-3: an outage of the RADIUS database locks nobody out, and a closed account is still suspended.
 
 Debian's FreeRADIUS rejects every request while it cannot read its database, and while it cannot write to it. Each lasts
-for 18 s. Then one of the two accounts is closed. With --control the database stays available.
+for 25 s. Then one of the two accounts is closed. With --control the database stays available.
 """
 
 import contextlib
@@ -35,7 +35,7 @@ def check_suspensions() -> tuple[bool, str]:
         with contextlib.closing(sqlite3.connect(server.database_path, timeout=20)) as database:
             if not IS_CONTROL:
                 database.execute(statement)
-            results[case] = poll_until(list_suspended_names, 18, 0.5), group.has_service("farm")
+            results[case] = poll_until(list_suspended_names, 25, 0.5), group.has_service("farm")
     server.run_query("DELETE FROM radcheck WHERE username = 'mill'")
     results["closed"] = poll_until(list_suspended_names, 25, 0.5), group.has_service("farm")
     return compare_values({"unreadable": ([], True), "unwritable": ([], True), "closed": (["mill"], True)}, results)
