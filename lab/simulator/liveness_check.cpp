@@ -28,6 +28,14 @@ std::vector<std::string> LivenessCheck::finish() {
   return failures_;
 }
 
+size_t LivenessCheck::count_unrecovered_flows() const {
+  size_t count = 0;
+  for (const PerDirection<Duration>& times : last_deliveries_) {
+    for (const Direction direction : both_directions) count += times[direction] < recovery_deadline_ ? 1 : 0;
+  }
+  return count;
+}
+
 void LivenessCheck::end_gap(size_t site_index, Direction direction, Duration time) {
   const Duration start = std::exchange(last_deliveries_[site_index][direction], time);
   if (std::min(time, traffic_end_) <= std::max(start + max_gap_, recovery_deadline_)) return;

@@ -17,6 +17,8 @@ class LivenessCheck {
   void handle_event(const Event& event);
   // Returns one description per gap.
   std::vector<std::string> finish();
+  // Returns how many sites and directions have delivered nothing since the deadline. Call it before finish().
+  [[nodiscard]] size_t count_unrecovered_flows() const;
 
  private:
   void end_gap(size_t site_index, Direction direction, Duration time);

@@ -141,6 +141,7 @@ Report Simulation::finish() {
       {"ledger_transaction_count", group_.infrastructure.ledger.get_transaction_count()},
       {"traffic_digest", fmt::format("{:016x}", group_.infrastructure.fabric.get_traffic_digest())}};
   if (liveness_) {
+    report["simulation"]["no_recovery"] = liveness_->count_unrecovered_flows();
     for (const std::string& failure : liveness_->finish()) report["failures"].push_back(failure);
   }
   for (const Direction direction : both_directions) {

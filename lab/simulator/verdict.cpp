@@ -28,6 +28,7 @@ std::optional<FailureClass> Verdict::get_failure_class() const {
   visit_occurred_kinds(failures, [&](SimulationFailure kind, uint64_t) {
     add_class(kind == SimulationFailure::late_recovery ? FailureClass::time_limit : FailureClass::safety);
   });
+  if (longest_miss > max_tolerated_miss) add_class(FailureClass::safety);
   return result;
 }
 
@@ -48,6 +49,7 @@ Verdict make_verdict(const Report& report) {
   verdict.failures[SimulationFailure::unexpected_loss] = report.at("simulation").value("unexpected_loss", 0U);
   if (verdict.failures.get_total() == 0)
     verdict.failures[SimulationFailure::late_recovery] = report.at("failures").size();
+  verdict.failures[SimulationFailure::no_recovery] = report.at("simulation").value("no_recovery", 0U);
   verdict.longest_miss = std::chrono::duration_cast<Duration>(report.at("longest_miss_ms").get<double>() * 1ms);
   return verdict;
 }

@@ -10,12 +10,17 @@
 namespace stackbond::lab {
 
 // The failures of a simulation that are no ViolationKind.
-// late_recovery A site carried no traffic at the recovery deadline, a packet was late, or a rolling restart did not
-// end. unexpected_loss A packet is missing in a lossless plan. no_progress   The simulation did not end within its
-// limit of CPU time. crash         An exception, a failed check or a signal ended the simulation.
-STACKBOND_NAMED_ENUM(SimulationFailure, late_recovery, unexpected_loss, no_progress, crash);
+// late_recovery   A site had no traffic at the recovery deadline, a packet was late, or a restart did not end.
+// no_recovery     A site had none from that deadline until the end of the run.
+// unexpected_loss A packet is missing in a lossless plan.
+// no_progress     The simulation did not end within its limit of CPU time.
+// crash           An exception, a failed check or a signal ended the simulation.
+STACKBOND_NAMED_ENUM(SimulationFailure, late_recovery, no_recovery, unexpected_loss, no_progress, crash);
 
-// time_limit A promised time was exceeded.
+// The longest of about 20,000 seeds was 6.6 s.
+inline constexpr Duration max_tolerated_miss = 10s;
+
+// time_limit A promised time was exceeded, and the wait ended within max_tolerated_miss.
 // counter    A counter differs from the traffic.
 // safety     Everything else.
 STACKBOND_NAMED_ENUM(FailureClass, time_limit, counter, safety);

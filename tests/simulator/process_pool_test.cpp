@@ -5,6 +5,8 @@
 #include <atomic>
 #include <map>
 
+#include "tests/simulator/test_plan.h"
+
 namespace stackbond::lab {
 namespace {
 
@@ -28,6 +30,23 @@ TEST(ProcessPoolTest, ClassifiesTheResultOfEachTask) {
   EXPECT_THAT(results[2], Pair("duplicate=1 join_time=2", FailureClass::safety));
   EXPECT_THAT(results[3], Pair("crash=1", FailureClass::safety));
   EXPECT_THAT(results[4], Pair("no_progress=1", FailureClass::safety));
+}
+
+TEST(VerdictTest, ToleratesOnlyABoundedMiss) {
+  Verdict verdict{.longest_miss = max_tolerated_miss};
+  verdict.violations[ViolationKind::resume_time] = 1;
+  EXPECT_EQ(verdict.get_failure_class(), FailureClass::time_limit);
+  verdict.longest_miss += 1ms;
+  EXPECT_EQ(verdict.get_failure_class(), FailureClass::safety);
+}
+
+TEST(VerdictTest, DoesNotTolerateASiteThatNeverRecovers) {
+  SimulationPlan plan = make_test_plan(3, 1, 4s);
+  plan.recovery_deadline = 2s;
+  add_blackhole(plan, 1s, 60s);
+  const Verdict verdict = make_verdict(Simulation(plan).finish());
+  EXPECT_EQ(verdict.failures[SimulationFailure::no_recovery], 2);
+  EXPECT_EQ(verdict.get_failure_class(), FailureClass::safety);
 }
 
 }  // namespace
