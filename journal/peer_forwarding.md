@@ -38,7 +38,11 @@ keeps its route and its connection, and their absence at the holder is the outag
 - *A standby's route should outrank the previous holder's.* Backup routes keep their longer AS path for routers that reset the MED, and BGP
   compares that first. It is also better: a late holder's packets stay at one gateway.
 - *The previous holder should lower its preference at once.* Two routers with internal BGP loop when the best route gets worse at both. It
-  keeps its route unchanged for 5 s, and lowers it only for routers that ignore the MED.
+  keeps its route unchanged, and lowers it only for routers that ignore the MED.
+- *5 s of that are enough.* Five of 3,000 plans lost packets in a rolling restart. After the 5 s, a late router chose a stale preferred route
+  of the successor's earlier process, so the previous holder saw no packets and exited. Then the router applied that process's withdrawal. I first
+  took this for unknowable and shortened the plans' delay, which a review by another model rejected. While the preference lasts, the end of the
+  packets proves that the router has the successor's current route. It now lasts 35 s, and the plans have their delay again.
 - *The predecessor's packets of an unknown flow are always the older ones.* Not when a shard returns to a gateway that was forwarding it.
   A packet with two hops now decides nothing, and disjoint arrival intervals overrule the assumption.
 - *One offset between the clocks is enough,* from the marker with the least delay. On a link with 13% loss every marker was late, so the
@@ -57,8 +61,6 @@ such plans dropped 1 to 3 packets, and an earlier version reordered one. Those p
 would narrow the doubt from two polls to the paths' real difference. Dropping every doubtful packet would instead lose packets in each drain whose paths differ in delay.
 
 Of 3,000 plans, one in which a single gateway's changes were late dropped a packet in the same way: a late announcement and a timely
-withdrawal gave a route that lasted 10 ms. In those plans the routers now change their routes every 100 ms. Five more lost packets because a
-router applied one gateway's exit 7 s late, just when the other gateway restarted. No gateway can know of a change that a router has queued,
-so the restart plans delay a single gateway by under 1 s, and a whole router by up to 13 s.
+withdrawal gave a route that lasted 10 ms. In those plans the routers now change their routes every 100 ms.
 
 A drained gateway has no replica, so it cannot forward for a subscriber that is added later.

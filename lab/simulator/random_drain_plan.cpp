@@ -9,8 +9,6 @@ constexpr Duration max_drain_duration = 5s;
 constexpr Duration max_route_delay = 30s;
 // Beyond Gateway::shutdown_timeout. Each restarted gateway waits for it.
 constexpr Duration max_restart_route_delay = 13s;
-// Less than the time between the exits of two gateways.
-constexpr Duration max_restart_kernel_delay = 900ms;
 // A flow that returns sooner cannot be told from one whose old path is slower.
 constexpr Duration min_route_duration = 100ms;
 // Longer than any run.
@@ -106,9 +104,7 @@ void add_returning_flows(RandomStream& random, SimulationPlan& plan) {
 // Each gateway gets SIGTERM in turn, after one server.
 void add_late_restarts(RandomStream& random, SimulationPlan& plan) {
   const Duration delay = random.draw_log_uniform(10ms, max_restart_route_delay);
-  Disturbance& late_router = plan.disturbances.emplace_back(draw_route_delay(random, plan, delay));
-  // Otherwise a router could apply the exits of two gateways at once, and have no route.
-  if (late_router.core_scope.gateway_index) late_router.route_delay = std::min(delay, max_restart_kernel_delay);
+  plan.disturbances.push_back(draw_route_delay(random, plan, delay));
   plan.scenario.faults.push_back({.kind = FaultKind::rolling_restart,
                                   .start = first_drain_time + random.draw_duration(1s),
                                   .server_indexes = {0},

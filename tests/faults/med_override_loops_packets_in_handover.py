@@ -2,7 +2,7 @@
 """MAINT-1: drains and undrains must lose and reorder no packet, even if the routers replace the hosts' MED.
 
 The routers run FRR, and set each host's id as the MED. They therefore prefer a previous holder with a lower id until it
-withdraws its route. The pause lets it do so under traffic.
+lowers its preference after 35 s. The pauses let it do so under traffic.
 """
 
 from fixture.drain_cycles import check_drains_and_crash
@@ -23,7 +23,7 @@ def check_promise() -> tuple[bool, str]:
                     group.edit_router_file(router, edit, edit)
 
     group.start_small_group(override_med)
-    return check_drains_and_crash(group, pause_s=6)
+    return check_drains_and_crash(group, pause_s=6, final_pause_s=31)
 
 
 run_test(check_promise)

@@ -102,6 +102,16 @@ TEST_F(OutageTest, LinkFailsJustBeforeTheRouteChange) {
   expect_outage(start_time, 25ms, 200ms);
 }
 
+TEST_F(OutageTest, CarrierLossDuringAHandoverIsListed) {
+  first.gateway->start_shutdown(group.now, Gateway::shutdown_timeout);
+  while (first.gateway->get_role_name(ShardId{1}) == "holder") group.run_for(GatewayGroup::step_duration);
+  const TimePoint start_time = group.now;
+  group.run_for(60ms);
+  first.core_port.carrier_loss_time = group.now;
+  group.run_for(1s);
+  expect_outage(start_time, 60ms, 2200ms);
+}
+
 TEST_F(OutageTest, CarrierLossBeforeAReturnedProbeIsNoOutageOfAHandover) {
   first.core_port.carrier_loss_time = group.now - 100ms;
   first.gateway->start_shutdown(group.now, Gateway::shutdown_timeout);

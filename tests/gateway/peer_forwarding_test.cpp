@@ -71,15 +71,15 @@ TEST_F(PeerForwardingTest, PreviousHolderForwardsAndAnnouncesForAsLongAsPacketsA
   GatewayRoutes routes = first.routes;
   for (RankedRoute& route : routes.preferred) route.is_retained = true;
   drain_first();
-  for (int count = 0; count < 60; ++count) {
+  for (int count = 0; count < 80; ++count) {
     send_packets(first, 1);
     group.run_for(500ms);
-    if (count == 4) {
+    if (count == 60) {
       EXPECT_EQ(first.routes.preferred, routes.preferred);
     }
   }
   EXPECT_EQ(first.routes, GatewayRoutes{.backup = routes.preferred});
-  EXPECT_THAT(count_packets(second), Pair(60, 0));
+  EXPECT_THAT(count_packets(second), Pair(80, 0));
   group.run_for(PeerForwarder::idle_timeout);
   EXPECT_EQ(first.routes, GatewayRoutes());
 }

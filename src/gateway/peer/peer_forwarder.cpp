@@ -24,7 +24,10 @@ void PeerForwarder::forward_probe(const ForeignProbe& probe) {
 
 TimePoint PeerForwarder::poll(const ShardRecordCopy* record) {
   const TimePoint now = context_.now;
-  if (std::exchange(has_input_, false)) input_time_ = now;
+  if (std::exchange(has_input_, false)) {
+    if (!is_active()) start_time_ = now - 2 * probe_interval;
+    input_time_ = now;
+  }
   for (std::unique_ptr<OutgoingStream>* stream : {&stream_, &ending_stream_}) {
     if (*stream && ((*stream)->is_closed() ||
                     context_.health.measure_silence((*stream)->get_receive_time()) >= peer::silence_timeout)) {
@@ -34,13 +37,12 @@ TimePoint PeerForwarder::poll(const ShardRecordCopy* record) {
   if (!stream_) writer_ = {};
   const bool is_needed = record != nullptr && (is_active() || !queue_.empty() || receiver_.is_tracking());
   if (stream_ && (!is_needed || record->get_tenure() != tenure_)) end_connection();
-  if (is_active()) {
-    detect_link_failure();
-  } else {
+  if (!is_active()) {
     probes_.clear();
     link_failure_.reset();
   }
   if (!is_needed) return no_deadline;
+  if (now >= next_marker_time_) detect_link_failure();
   if (!stream_ && (now >= next_connection_time_ || record->get_tenure() != tenure_)) connect(*record);
   if (!is_connected()) return now + peer::marker_interval;
   if (now >= next_marker_time_) send_marker();
@@ -57,7 +59,9 @@ TimePoint PeerForwarder::poll(const ShardRecordCopy* record) {
 
 void PeerForwarder::detect_link_failure() {
   const TimePoint start_time = context_.now - link_failure_delay;
-  const bool has_failure = input_time_ >= start_time && context_.path.has_new_link_failure();
+  const bool has_failure =
+      input_time_ >= start_time && (context_.path.has_new_link_failure() ||
+                                    context_.core_port.read_carrier_loss_time() >= std::max(start_time, start_time_));
   if (!std::exchange(had_link_failure_, has_failure) && has_failure && !link_failure_)
     link_failure_ = {peer::encode_time(start_time)};
 }

@@ -68,6 +68,8 @@ class PeerForwarder {
   // Inputs have no time of their own, so the next poll dates them.
   bool has_input_ = false;
   TimePoint input_time_ = distant_past;
+  // A holder's own probes cover the time before this.
+  TimePoint start_time_ = distant_past;
   // Of the latest forwarded packet.
   TimePoint packet_time_ = distant_past;
 };

@@ -14,9 +14,10 @@ constexpr Duration restart_delay = standby::takeover_delay + 3 * standby::heartb
 constexpr Duration handover_timeout = timing::commit_timeout + standby::lease_duration;
 // A successor that answers may alone lack the ledger. Its abort arrives within this time.
 constexpr Duration abort_timeout = standby::handover_commit_timeout + standby::response_timeout;
-// A router that overrides the MED ranks the routes of a previous holder and its successor equally, until the previous
-// holder lowers its preference. Routers can loop briefly if that happens before the successor's routes have arrived.
-constexpr Duration retained_preference_duration = Gateway::shutdown_timeout / 2;
+// While a previous holder keeps its preference, only its successor's current routes can take the packets away, which
+// proves that the router has applied them. A router that overrides the MED needs the lower preference, which must
+// leave time for an exit before systemd's timeout of 45 s.
+constexpr Duration retained_preference_duration = 35s;
 // A new holder's probes need the standby's route until the core prefers this gateway.
 constexpr Duration standby_route_overlap = timing::stall_timeout;
 // How long a gateway that has left a shard still counts the packets for its routed prefixes. After an address
