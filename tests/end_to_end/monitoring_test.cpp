@@ -399,6 +399,15 @@ TEST_F(MonitoringTest, ShowsTheVersionOfEachHost) {
     EXPECT_EQ(run_ctl({"show", kind}).at(kind).at(0).at("version"), STACKBOND_VERSION) << kind;
 }
 
+TEST_F(MonitoringTest, NamesASubscribersShardAsSuch) {
+  start_lab({.channels = {"a", "b"}});
+  const json shard_id = run_ctl({"subscriber", "list"}).at("subscribers").at(0).at("shard_id");
+  EXPECT_EQ(shard_id, 1);
+  const CommandResult table =
+      run_command(make_command({ctl_program, "--config", directory / "ctl.toml", "subscriber", "list"}));
+  EXPECT_THAT(table.output, testing::AllOf(HasSubstr("SHARD_ID"), testing::Not(HasSubstr("GATEWAY_ID"))));
+}
+
 TEST_F(MonitoringTest, ServersStayReadyWhileAShardIsUnserved) {
   start_lab({.server_keys = "gateways = 3"});
   ASSERT_TRUE(wait_until([&] { return run_ctl({"status"}).at("problems").empty(); }));

@@ -402,6 +402,14 @@ TEST_F(Provisioning, RefusesWhatTheRoutersWouldNotRoute) {
   EXPECT_NO_THROW(apply_changes(client_, {{.name = "a", .routed_prefixes = parse_prefix_list("203.0.113.0/24")}}));
 }
 
+TEST_F(Provisioning, KeepsAStoredPrefixThatThePlanDoesNotCover) {
+  add_pool(client_, make_pool("100.64.0.0/24"));
+  apply_changes(client_, {{.name = "a", .public_key = Key{1}, .routed_prefixes = parse_prefix_list("198.18.5.0/29")}});
+  client_.subscriber_prefixes = parse_prefix_list("100.64.0.0/16 203.0.113.0/24");
+  apply_changes(client_, {{.name = "a", .routed_prefixes = parse_prefix_list("198.18.5.0/29 203.0.113.0/28")}});
+  EXPECT_THAT(find_subscriber(client_, "a")->record.routed_prefixes(), ElementsAre("198.18.5.0/29", "203.0.113.0/28"));
+}
+
 TEST_F(Provisioning, RemovesOnlyAnUnusedPool) {
   add_pool(client_, make_pool("10.0.0.0/24", 1));
   add_names({"a"});
