@@ -36,8 +36,13 @@ BGP can be tested only with a role. A gateway whose routes failed therefore trie
 | Option | Verdict |
 |---|---|
 | Vary the port of every probe, and judge the loss ratio | Not built. Four separate losses in 3.2 s would find 1 dead member of 16, but 1% of random loss has them 4% of the time (computed). The path's packets would then go unbilled. |
-| Vary the source address too | Not built. It would cover a hash of addresses alone. But a provider that blocks 2% of its subscribers at the router would look like a dead member. |
+| Vary the source address too | Not built. A provider that blocks 2% of its subscribers at the router would look like a dead member, and an ICMP error would show a subscriber the token. |
 | Keep a flow that works, test one new port per round, and repeat each until it returns | Chosen. Three ports with six losses each are a fault. 10% of random loss raised none in 120 s of simulated time. |
+| Also vary the destination within a held block | Added, because a hash of both addresses is the default of many switches, and ports alone never found its dead member. A silent destination counts only if another source reaches it, which a filter prevents. |
+
+A hash of one address remains: each probe with that address is dropped, exactly as by a filter for it, so the gateway's inputs are the same in both cases.
+A linear hash of both can also hide a member, if it sends all three spare sources of a destination to it. The usual exclusive or never does, because two of them differ in the last bit.
+Only a holder can vary destinations, so a gateway that has handed over for such a fault stays degraded for 60 s, and then loses packets again for one detection.
 
 Detection takes about 0.3 to 0.5 s with two members (simulated). What is lost until then counts as delivered, as a drop inside the core does. The first version
 listed the outage from the detection, and the simulator found uncounted downstream packets before it. It now starts 3 s earlier.
@@ -50,7 +55,7 @@ The first version kept the rule that a gateway without IPv6 is unfit. With IPv6 
 never spread. Qualities are therefore compared: a shard moves only to a better path. A second version let a degraded gateway wait 1 s at a
 vacancy. It displaced the standby and missed the vacancy, so it changed its role 92 times in 10 s.
 
-A router that keeps its BGP session and drops everything at first moved no shard, and the simulator showed its flows stalled for the whole 4.5 s. It now degrades the path too.
+A router that keeps its BGP session and drops everything at first moved no shard, and the simulator showed its flows stalled for the whole 4.5 s. It now degrades the path after 550 ms, when BFD would have ended the session of a dead link.
 
 A holder that gets its probes only through a forwarding gateway is `degraded`, not down. Its handover is then planned, and ends no term.
 
@@ -58,7 +63,7 @@ A holder that gets its probes only through a forwarding gateway is `degraded`, n
 
 The old list inferred an outage of a handover from a route delay of over 175 ms, and from the probes of the previous holder's other shards. The alternative
 was a record in which a forwarding gateway reports its link's gaps. That cannot show that the router sends to that gateway, and not to a dead one.
-So a gateway forwards the holder's probes like packets, and an outage is simply a gap in a shard's probes. It has no timeout.
+So a gateway forwards the holder's probes like packets, and an outage is simply a gap in a shard's probes. It has no timeout. A router without a session keeps it open too, because nothing shows where that router sends the packets.
 
 That alone failed `link_failure_in_handover_lists_no_outage` with 1 to 3 packets: the previous holder's link failed, and the route changed before the next probe.
 I guessed that this always follows a forwarded probe, and withheld each until two more of the forwarder's own rounds had returned. The script still failed, because
@@ -69,7 +74,7 @@ and the path's full-size probe covers the rounds between. Those probes have 80 b
 
 ## Cost
 
-With two routers and both families, a holder's thread writes 14 probes per round, and half a probe per held shard (computed). It wrote 2. Link probes at first took only every fourth round, which
+With two routers and both families, a holder's thread writes 18 probes per round, and half a probe per held shard (computed). It wrote 2. Link probes at first took only every fourth round, which
 missed a forwarder's link failure of under 100 ms. A batch with
 both families is followed by two probes.
 

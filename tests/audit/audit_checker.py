@@ -48,7 +48,8 @@ def count_missing_in_listed_outages(site: Json) -> int:
     """Returns how many missing downstream packets were sent during one of the bundle's `gateway_outages`."""
     stream = site["streams"]["down"]
     outages = [(datetime.fromisoformat(outage["start"]).timestamp() if outage["start"] else 0,
-                datetime.fromisoformat(outage["end"]).timestamp()) for outage in site["after"]["gateway_outages"]]
+                datetime.fromisoformat(outage["end"]).timestamp() if outage["end"] else float("inf"))
+               for outage in site["after"]["gateway_outages"]]
     received_numbers = set(stream["arrival_numbers"])
     return sum(any(start - PROBE_INTERVAL_S <= time <= end + PROBE_INTERVAL_S for start, end in outages)
                for number, time in enumerate(stream["send_times"]) if number not in received_numbers)

@@ -31,7 +31,8 @@ def check_promise() -> tuple[bool, str]:
     uncounted_count = len(stream.send_times) - sum_packet_counters(counters)
     listed_ms = max((row["duration_ms"] for row in outages), default=0)
     unobserved_ms = after.get("unobserved_ms", 0) - before.get("unobserved_ms", 0)
-    return uncounted_count <= listed_count and listed_ms <= min(unobserved_ms, MAX_OUTAGE_MS), format_result(
+    is_counted = -counters.get("unconfirmed", 0) <= uncounted_count <= listed_count
+    return is_counted and listed_ms <= min(unobserved_ms, MAX_OUTAGE_MS), format_result(
         f"every uncounted packet in an outage of at most {MAX_OUTAGE_MS} ms, which unobserved_ms includes",
         f"{uncounted_count=} {listed_count=} {listed_ms=} {unobserved_ms=}",
     )

@@ -54,8 +54,18 @@ TEST_P(LinkOutageTest, DeadLinkToOneRouterIsListedUntilItReturns) {
 TEST_P(LinkOutageTest, ShardLeavesARouterThatKeepsItsSessionAndDropsThePackets) {
   const TimePoint start_time = group.now;
   first.core_port.failed_router_indexes = {GetParam()};
-  expect_outage(start_time, 300ms, 500ms);
+  expect_outage(start_time, 550ms, 800ms);
   EXPECT_EQ(group.read_shard().holder_id(), 2);
+}
+
+TEST_P(LinkOutageTest, FailedRouterMovesNoShardIfTheHolderLosesItsSessionLast) {
+  first.core_port.failed_router_indexes = second.core_port.failed_router_indexes = {GetParam()};
+  group.run_for(200ms);
+  second.core_port.sessionless_router_index = GetParam();
+  group.run_for(300ms);
+  first.core_port.sessionless_router_index = GetParam();
+  group.run_for(2s);
+  EXPECT_THAT(group.take_transcript(), testing::Not(testing::Contains("2 holder")));
 }
 
 TEST_P(LinkOutageTest, RouterThatIsSilentForAllMovesNoShardToARestartedGateway) {

@@ -214,6 +214,46 @@ TEST_F(PathMonitorTest, RandomLossShowsInTheRatioAndIsNoDeadFlow) {
   EXPECT_NEAR(static_cast<double>(status.lost_probes()) / static_cast<double>(status.sent_probes()), 0.1, 0.025);
 }
 
+// The parameter is the number of members. One is dead, and carries neither the link probes nor the block probes.
+class AddressHashTest : public testing::TestWithParam<uint32_t>, public PathFixture {
+ protected:
+  AddressHashTest() : PathFixture(/*router_count=*/1) {
+    drops_probe = [](uint32_t /*router_index*/, const PathProbe& probe) {
+      const uint32_t hash = probe.source.address.bytes.back() ^ probe.destination.bytes.back();
+      const uint32_t dead_index = GetParam() == 2 ? 0 : 2;
+      return probe.destination.is_ipv4() && !is_link_probe(probe) && hash % GetParam() == dead_index;
+    };
+  }
+};
+
+TEST_P(AddressHashTest, DeadMemberIsFoundAndKeepsAThreadWithoutAShardDegraded) {
+  run_for(500ms * static_cast<int>(GetParam() + 1));
+  run_for(10s, [&] { ASSERT_EQ(get_status(0).state(), PathStatus::PARTIAL); });
+  probing = {};
+  run_for(59s, [&] { ASSERT_EQ(path->get_lasting_quality(), PathQuality::degraded); });
+  run_for(2s);
+  EXPECT_EQ(path->get_lasting_quality(), PathQuality::full);
+}
+
+TEST_P(AddressHashTest, HolderSeesTheRepair) {
+  run_for(5s);
+  drops_probe = nullptr;
+  run_for(350ms);
+  EXPECT_EQ(path->get_quality(), PathQuality::full);
+}
+
+INSTANTIATE_TEST_SUITE_P(Members, AddressHashTest, testing::Values(2, 4, 8));
+
+TEST_F(PathMonitorTest, FilterOfEverySecondSubscriberIsNoDeadFlow) {
+  drops_probe = [](uint32_t /*router_index*/, const PathProbe& probe) {
+    const auto is_filtered = [](const IpAddress& address) {
+      return address.is_ipv4() && address.bytes.back() >= 2 && address.bytes.back() % 2 == 0;
+    };
+    return is_filtered(probe.source.address) || is_filtered(probe.destination);
+  };
+  run_for(30s, [&] { ASSERT_EQ(path->get_stable_quality(), PathQuality::full); });
+}
+
 // The parameter says whether the port has link addresses.
 class PathTargetTest : public testing::TestWithParam<bool>, public PathFixture {
  protected:

@@ -4,6 +4,7 @@ import ipaddress
 import json
 import time
 from collections.abc import Callable
+from datetime import datetime
 from typing import Any
 
 from deployment_fixture import DeploymentTest, read_guide_blocks, run_tests
@@ -15,6 +16,12 @@ from virtual_network import (CORE_NAMES, INTERNET_ADDRESS, INTERNET_IPV6_ADDRESS
 THREAD_COUNT = 2
 # The longest time for which two routers may each use the route of the other.
 MAX_ROUTING_LOOP_S = 0.3
+
+
+def measure_outage(outage: Any) -> float:
+    """Returns seconds. The outage of a router that stays silent has no end yet."""
+    end_time = datetime.fromisoformat(outage["end"]).timestamp() if outage["end"] else time.time()
+    return end_time - datetime.fromisoformat(outage["start"]).timestamp()
 
 
 class GatewayTest(DeploymentTest):
@@ -178,7 +185,7 @@ class GatewayFailureTest(GatewayTest):
         expired_count = self.count_expired_packets()
         print(after["gateway_outages"], expired_count, "packets expired in the routers")
         self.assertLessEqual(expired_count, MAX_ROUTING_LOOP_S / SEND_INTERVAL_S * len(self.streams))
-        outage_packet_count = sum(int(outage["duration_ms"] / 1000 / SEND_INTERVAL_S) + 1
+        outage_packet_count = sum(int(measure_outage(outage) / SEND_INTERVAL_S) + 1
                                   for outage in after["gateway_outages"]) * len(downstream)
         return count_uncounted(after, "down", downstream) - expired_count, outage_packet_count
 

@@ -22,7 +22,7 @@ constexpr bool is_failure(PathState state) { return state == PathState::down || 
 
 // Requires that the router has a BGP session, so that it sends packets here.
 bool is_lossy_router(const RouterPath& ipv4, const RouterPath& ipv6) {
-  if (ipv4.has_silent_flows() || (is_failure(ipv4.get_state()) && !ipv4.is_working())) return true;
+  if (ipv4.has_silent_flows() || ipv4.has_outlasted_bfd()) return true;
   // After a failure of the whole link, either family can be the first to show it.
   return !ipv4.is_suspected() && (ipv6.has_silent_flows() || ipv6.get_state() == PathState::down);
 }
@@ -86,7 +86,7 @@ void PathMonitor::record_return(ShardId shard_id, const ProbeLabel& label, bool 
   if (get_path_number(label) >= paths_.size()) return;
   RouterPath& path = paths_[get_path_number(label)];
   if (label.kind == ProbeKind::confirmation) return upstream_.record_return(label, core_port_.get_silent_drop_count());
-  if (label.kind == ProbeKind::sweep) return path.record_return(label, 0);
+  if (label.kind == ProbeKind::sweep || label.kind == ProbeKind::sweep_control) return path.record_return(label, 0);
   if (label.kind == ProbeKind::prefix) {
     if (const auto entry = prefix_probes_.find(shard_id); entry != prefix_probes_.end())
       entry->second.record_return(label);
@@ -154,7 +154,7 @@ void PathMonitor::select_primary_targets() {
       if (candidate && (!best || candidate->get_rank() > best->get_rank())) best = candidate;
     }
     if (best && !best->is_returning && path.get_primary_series().is_returning()) continue;
-    path.set_primary_target(best ? std::optional(best->target) : std::nullopt);
+    path.set_primary_target(best ? std::optional(best->target) : std::nullopt, best ? best->held_block : std::nullopt);
   }
 }
 
@@ -237,8 +237,9 @@ void PathMonitor::update_qualities() {
   });
   const PathQuality lasting =
       rate_paths([is_holder = holds_shard()](const RouterPath& path) { return !path.has_lasting_failure(is_holder); });
-  const bool has_suspected_router = is_any_router(
-      [](const RouterPath& ipv4, const RouterPath& ipv6) { return ipv4.is_suspected() || ipv6.is_suspected(); });
+  const bool has_suspected_router = is_any_router([](const RouterPath& ipv4, const RouterPath& ipv6) {
+    return ipv4.is_suspected() || ipv6.is_suspected() || (ipv4.has_route_failure() && !ipv4.is_working());
+  });
   const bool has_forwarder =
       is_any_router([this](const RouterPath& ipv4, const RouterPath& /*ipv6*/) { return has_forwarded_probes(ipv4); });
   const PathQuality minimum = has_forwarder ? PathQuality::degraded : PathQuality::none;

@@ -19,7 +19,7 @@ enum class PathState : uint8_t {
   reachable,
   // Probes return, but the router is not in BIRD's default route, so its routes may never change.
   stale,
-  // Probes from some source ports never return, as with a dead member of a link aggregate.
+  // The probes of some flows never return, as with a dead member of a link aggregate.
   partial,
   up,
 };

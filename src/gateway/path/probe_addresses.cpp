@@ -1,5 +1,7 @@
 #include "gateway/path/probe_addresses.h"
 
+#include <algorithm>
+
 namespace stackbond {
 namespace {
 
@@ -19,7 +21,8 @@ std::vector<ProbeAddresses> list_probe_addresses(const std::vector<PoolBlock>& b
   for (const PoolBlock& block : blocks) {
     if (is_ipv4) {
       const IpAddress first = block.get_holder_probe_address();
-      addresses.push_back({IpAddress::from_ipv4(first.to_ipv4() + 1), first, block.get_standby_probe_address()});
+      addresses.push_back({IpAddress::from_ipv4(first.to_ipv4() + 1), first, block.get_standby_probe_address(),
+                           1U << std::min(32 - block.ipv4_prefix.length, 8)});
     } else if (const auto& prefix = block.ipv6_prefix; prefix && prefix->length < ipv6_subnet_length) {
       addresses.push_back({make_ipv6_probe_address(*prefix, 0, 2), make_ipv6_probe_address(*prefix, 0, 1),
                            make_ipv6_probe_address(*prefix, 1, 1)});

@@ -16,6 +16,8 @@ struct ProbeAddresses {
   IpAddress block;
   // Only the shard's standby announces a longer prefix for it.
   IpAddress standby;
+  // The addresses of the block that differ from `block` at most in the last byte. It is a power of two.
+  uint32_t address_count = 256;
 };
 
 // Returns those of each block that has the family.

@@ -10,8 +10,9 @@ enum class ProbeKind : uint8_t {
   // To a ProbeAddresses::block, and to a ProbeAddresses::standby.
   block,
   standby,
-  // See FlowSweep, WriteConfirmer and PrefixProbes.
+  // See FlowSweep for the first two, WriteConfirmer and PrefixProbes.
   sweep,
+  sweep_control,
   confirmation,
   prefix,
 };

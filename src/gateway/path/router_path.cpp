@@ -20,7 +20,9 @@ static_assert((unstable_round_count + 1) * probe_interval + 2 * timing::heartbea
 
 }  // namespace
 
-void RouterPath::set_primary_target(const std::optional<ProbeTarget>& target) {
+void RouterPath::set_primary_target(const std::optional<ProbeTarget>& target,
+                                    const std::optional<ProbeAddresses>& held_block) {
+  held_block_ = held_block;
   primary_target_ = target;
   if (target) return;
   primary_ = {};
@@ -74,15 +76,15 @@ void RouterPath::write_probes(uint64_t round, const std::optional<IpAddress>& id
   const bool has_route = primary_.has_ever_returned() && !primary_.has_failed();
   const ProbeSeries& control = has_route ? primary_ : link_;
   if (!control.has_ever_returned() || control.get_silent_round_count() > 0) return;
-  sweep_.advance_round(control, needs_sweep || round % idle_sweep_interval == 0);
   ProbeTarget target = has_route ? primary_target_.value() : link_target_.value();
   target.label.flow = control.get_flow();
-  sweep_.write_probes(target, writer);
+  sweep_.write_round(target, control, has_route ? held_block_ : std::nullopt,
+                     needs_sweep || round % idle_sweep_interval == 0, writer);
 }
 
 void RouterPath::record_return(const ProbeLabel& label, uint64_t age) {
   has_ever_returned_ = true;
-  if (label.kind == ProbeKind::sweep) return sweep_.record_return(label.flow);
+  if (label.kind == ProbeKind::sweep || label.kind == ProbeKind::sweep_control) return sweep_.record_return(label);
   if (label.kind == ProbeKind::link && link_.is_sent(age)) link_.record_return(age, label.flow);
   if (!label.is_primary || !primary_.is_sent(age)) return;
   primary_.record_return(age, label.flow);
@@ -125,6 +127,11 @@ bool RouterPath::is_suspected() const {
 
 bool RouterPath::is_working() const {
   return (primary_.has_ever_returned() && !primary_.has_failed()) || (link_.has_ever_returned() && !link_.has_failed());
+}
+
+bool RouterPath::has_outlasted_bfd() const {
+  const int silence = link_.has_ever_returned() ? link_.get_silent_round_count() : route_silence_;
+  return !is_working() && silence >= 2 * failure_round_count;
 }
 
 bool RouterPath::prefers_link() const {

@@ -16,8 +16,8 @@ class RouterPath {
   // Returns the label of this path's probes, without a kind.
   [[nodiscard]] const ProbeLabel& get_label() const { return label_; }
   [[nodiscard]] const std::optional<ProbeTarget>& get_primary_target() const { return primary_target_; }
-  // Without a target, the thread announces no route of this family.
-  void set_primary_target(const std::optional<ProbeTarget>& target);
+  // Without a target, the thread announces no route of this family. `held_block` has it, if the thread holds that.
+  void set_primary_target(const std::optional<ProbeTarget>& target, const std::optional<ProbeAddresses>& held_block);
   // `was_stalled` means that the previous round is long ago.
   void advance_round(bool was_stalled);
   // `idle_source` is a source address for the link probes of a thread without a route. With `needs_sweep`, every round
@@ -37,6 +37,8 @@ class RouterPath {
   [[nodiscard]] bool is_suspected() const;
   // Returns whether a primary or a link probe has returned within progress_timeout.
   [[nodiscard]] bool is_working() const;
+  // Returns whether the router has been silent for so long that BFD would have ended a session over a dead link.
+  [[nodiscard]] bool has_outlasted_bfd() const;
   [[nodiscard]] bool has_route_failure() const { return primary_target_ && route_silence_ >= failure_round_count; }
   [[nodiscard]] bool has_silent_flows() const { return sweep_.has_silent_flows(); }
   [[nodiscard]] bool has_had_silent_flows(uint64_t age) const { return (silent_flow_rounds_ >> age & 1) != 0; }
@@ -63,6 +65,7 @@ class RouterPath {
   const CorePort& core_port_;
   ProbeLabel label_;
   std::optional<ProbeTarget> primary_target_;
+  std::optional<ProbeAddresses> held_block_;
   std::optional<ProbeTarget> link_target_;
   std::pair<ShardId, ProbeKind> written_target_;
   ProbeSeries primary_;

@@ -180,10 +180,12 @@ void ShardProbes::record_covered_round(TimePoint send_time) {
 
 std::optional<ShardProbes::Candidate> ShardProbes::find_candidate(size_t path_number) const {
   if (!has_addresses(path_number)) return std::nullopt;
+  const std::vector<ProbeAddresses>& addresses = get_addresses(paths_[path_number].get_label().is_ipv4);
   std::optional<Candidate> best;
   const auto add_candidate = [&](ProbeKind kind, const AddressProbes& probes) {
     const Candidate candidate{make_target(path_number, kind, probes.block_index), probes.series.is_returning(),
-                              kind == ProbeKind::block, probes.returns.last_time};
+                              kind == ProbeKind::block ? std::optional(addresses[probes.block_index]) : std::nullopt,
+                              probes.returns.last_time};
     if (!best || candidate.get_rank() > best->get_rank()) best = candidate;
   };
   if (probing_.has_standby_route) add_candidate(ProbeKind::standby, routes_[path_number].standby);

@@ -14,10 +14,10 @@ class ShardProbes {
   struct Candidate {
     ProbeTarget target;
     bool is_returning = false;
-    bool is_held = false;
+    std::optional<ProbeAddresses> held_block;
     TimePoint return_time;
 
-    [[nodiscard]] auto get_rank() const { return std::tuple(is_returning, is_held, return_time); }
+    [[nodiscard]] auto get_rank() const { return std::tuple(is_returning, held_block.has_value(), return_time); }
   };
 
   // `paths` and `rounds` must outlive this object.
