@@ -49,6 +49,6 @@ carrier, and goes on announcing it. All upstream packets of that router were los
 |---|---|
 | Require a default route that FRR owns | Not built. FRR would still drop packets until it has installed the other router's route. |
 | A kernel route with a higher metric, added at boot | Not built. It needs the device's name or its address, and vanishes with the link. |
-| A static route in table 253, which the kernel searches after the main table | Chosen. Of 16 carrier losses beside builds, two lost packets, for 4 and 55 ms. The daemon takes no part, so that is probably the kernel's wait for the RTNL lock. IPv6 needs a rule for that table, which a drop-in of the service adds. |
+| A static route in table 253, which the kernel searches after the main table | Chosen. Of 17 carrier losses beside builds, three lost packets, for up to 55 ms. The daemon takes no part, so that is probably the kernel's wait for the RTNL lock. IPv6 needs a rule for that table, which a drop-in of the service adds. |
 
 With three or more FRR routers, that route leads only to the next one. FRR cannot set a route's MTU, or direct a route into a Geneve device.
