@@ -20,3 +20,16 @@ No listed seed had broken ownership or order. The others guarded time limits, an
 shifts the random draws. Seed 49 took 9 s of CPU time and kept three faults and two sites.
 
 **No progress** is a limit of CPU time for each seed's process. A limit on the events would be deterministic, but misses a loop inside one event.
+
+## New seeds
+
+These are simulated runs of `--plans faults`, shortly after the counters, probes and handovers were replaced.
+
+| Seeds | Late | Wrong counter | `early_skip` | Other |
+|---|---|---|---|---|
+| 8,000 from 731000001 (at eae0d1e, 38 of its first 19,900 had uncounted loss) | 48 | 1: 731000725, which is the boundary of a lost owner and a lost site | 2 | 0 |
+| 6,000 from 830000001 | 27 | 2: 830000853 and 830001541, one or two packets each | 1 | 0 |
+
+Two of the early skips have [one cause](bugs/counters/write_bound_lost_with_next_owner.md), which is not fixed. In the third, 731007996, a stopping holder aborts its handover during a
+ledger outage. That commit applies when the ledger returns, the holder exits before its successor has its positions, and the owner is evicted at that moment. Nine upstream packets are skipped
+as `unconfirmed`. A stopping gateway should probably wait until its position report has arrived; that was not tried.

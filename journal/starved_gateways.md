@@ -30,3 +30,6 @@ My first test stopped the gateways for 40 ms at a time, and passed at eae0d1e: t
 
 It read the counters 5 s after the traffic ended, while a late generator still had seconds of packets in flight. It now reads them until they rest, if the generator was
 over 100 ms late in the drain. That left 419 `unconfirmed` packets, at sites with a session that they had never adopted. Nothing had been sent in it, and the owner now says so.
+
+A later run on one CPU had 0 `unconfirmed`. Its generator kept up, but the servers did not, and 141 sites had no session at the end. Packets that were still queued or pending then
+are `uncounted_loss` by the checker's definition, although the counters were true. That run fails its time limits anyway.

@@ -28,8 +28,13 @@ bool has_recent_fault_change(const DeploymentHistory& history, Duration time) {
 bool may_lose_owner_counts(const DeploymentHistory& history) {
   return std::ranges::any_of(history.server_impairments, [&](const auto& server) {
     const Interval interval{server.second.begin - usage_delay, server.second.end};
-    return std::ranges::any_of(history.gateway_impairments,
-                               [&](const auto& gateway) { return gateway.second.overlaps(interval); });
+    const auto is_gateway_down = [&](const auto& gateway) { return gateway.second.overlaps(interval); };
+    // An earlier fault may have cut this server off from the holder.
+    const auto is_earlier_fault = [&](const auto& other) {
+      return other.first == server.first && other.second.begin < server.second.begin && other.second.overlaps(interval);
+    };
+    return std::ranges::any_of(history.gateway_impairments, is_gateway_down) ||
+           std::ranges::any_of(history.server_impairments, is_earlier_fault);
   });
 }
 

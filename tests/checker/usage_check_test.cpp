@@ -25,6 +25,18 @@ TEST_F(UsageCheckTest, RequiresBilledBytesBetweenReceivedAndSent) {
   EXPECT_EQ(check_billed_bytes(305), (Violations{{"overbilled_bytes", 5}}));
 }
 
+TEST_F(UsageCheckTest, AllowsUnbilledBytesOnlyIfBothTheOwnerAndTheSiteMayHaveLostThem) {
+  const Violations unbilled{{"unbilled_bytes", 1}};
+  events_.push_back({7s, 0, ServerImpaired{9s, ServerId{1}}});
+  events_.push_back({7500ms, 0, ServerImpaired{9s, ServerId{2}}});
+  events_.push_back({7500ms, 0, PowerLost{}});
+  EXPECT_EQ(check_billed_bytes(199), unbilled);
+  events_.push_back({8s, 0, ServerImpaired{9s, ServerId{1}}});
+  EXPECT_EQ(check_billed_bytes(199), Violations{});
+  std::erase_if(events_, [](const Event& event) { return std::holds_alternative<PowerLost>(event.data); });
+  EXPECT_EQ(check_billed_bytes(199), unbilled);
+}
+
 TEST_F(UsageCheckTest, ReportsEachDecreaseOfAFigure) {
   record_event(UsageRead{Direction::up, 2, 200});
   record_event(UsageRead{Direction::down, 0, 0});
