@@ -48,6 +48,9 @@ Each etcd cluster identifier has its own section, so no fold crosses a restore.
 - That offset was matched by the tenure index alone. The property test found at seeds 87 and 257 that a fold then changed a figure, because it also reached the
   rows of another generation.
 - The limit of 8 terms folded a failed holder's term and left its gateway row, whose queue then counted again. They are folded together.
+- A gateway kept its row until its queue was empty. What a successor passed on then had the crashed holder's tenure, whose excess hid its loss (seed 761000190).
+- Without that, a receipt could name a row that its crashed sender had never reported, while the earlier row still had the packets (seed 771002544).
+- An owner's received and returned packets were netted, so two that no copy of the holder had were in no counter (seed 830000853).
 - Between two reports of the site, a failed term's uncopied deliveries hid what a later owner had never sent (seed 800001200). An owner now records how many
   packets it has sent.
 - The gateway's own queue counted as `pending`, which a released bundle shows as `unconfirmed`. It is a separate figure.
@@ -91,6 +94,8 @@ runs on a busy machine counted 1 and 2 fewer than the core had sent. The cause w
 A bundle for which the process has never counted anything has no row, and is not covered. The Geneve socket and a TUN device end with the process.
 
 ## Evidence
+
+A usual account has 116 to 258 bytes. Encoding it takes 1 to 2 µs, and decoding and merging it about 1 µs (one core of a busy machine). A busy bundle is encoded twice per 400 ms.
 
 `AccountMergeTest` compares random histories with a model that counts each packet, and passed 50,000 seeds (`STACKBOND_SEED_COUNT=50000`). With
 bytes and falling figures judged, `simulate-random --seed 751000001 --count 5000` had no wrong counter (simulated). The two billing scripts of a host's crash and pause and

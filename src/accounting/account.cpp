@@ -92,25 +92,25 @@ std::vector<Remainder> compute_remainders(const AccountSection& section,
       if (other.key.process == row.key.process)
         unread_count = std::min(unread_count, subtract_saturated(row.arrived_total, other.read_total));
     }
-    Remainder remainder{row.get_queued_count() + unread_count, row.passed_count};
-    for (auto [key, received_count, expired_count] : section.receipts) {
-      if (key.sender != row.key) continue;
-      cancel_counts(remainder.passed_count, received_count);
-      cancel_counts(remainder.queued_count, received_count);
+    remainders.push_back({row.get_queued_count() + unread_count, row.passed_count});
+  }
+  for (auto [key, received_count, expired_count] : section.receipts) {
+    for (size_t index = rows.size(); index-- > 0;) {
+      if (rows[index].key == key.sender) cancel_counts(remainders[index].passed_count, received_count);
+      if (rows[index].key.process == key.sender.process && rows[index].key <= key.sender)
+        cancel_counts(remainders[index].queued_count, received_count);
     }
-    remainders.push_back(remainder);
   }
   // The latest rows go first, so that a fold of the earliest ones changes nothing for them.
   for (const auto& [holder, handed_count] : corrections) {
-    const auto row = std::ranges::find(rows.rbegin(), rows.rend(), holder.process,
-                                       [](const GatewayRow& candidate) { return candidate.key.process; });
-    if (handed_count < 0 && row != rows.rend())
-      remainders[rows.rend() - row - 1].queued_count += static_cast<uint64_t>(-handed_count);
-  }
-  for (const auto& [holder, handed_count] : corrections) {
     // A process counts in one generation, and the tenures of another have unrelated indexes.
     const auto is_own_row = [process = holder.process](const GatewayRow& row) { return row.key.process == process; };
-    if (handed_count <= 0 || std::ranges::none_of(rows, is_own_row)) continue;
+    const auto last_row = std::find_if(rows.rbegin(), rows.rend(), is_own_row);
+    if (last_row == rows.rend()) continue;
+    if (handed_count < 0) {
+      remainders[rows.rend() - last_row - 1].queued_count += static_cast<uint64_t>(-handed_count);
+      continue;
+    }
     auto excess_count = static_cast<uint64_t>(handed_count);
     for (size_t index = rows.size(); index-- > 0;) {
       if (is_own_row(rows[index])) cancel_counts(remainders[index].queued_count, excess_count);
@@ -118,7 +118,7 @@ std::vector<Remainder> compute_remainders(const AccountSection& section,
     // The previous tenure's packets can reach only the successor of a handover. If no copy shows that such a successor
     // has continued the term, `holder` is the gateway that forwarded.
     const bool has_taken_over = std::ranges::any_of(rows, [&, key = holder](const GatewayRow& row) {
-      return is_own_row(row) && row.key.tenure_index + 1 >= key.tenure_index && row.failover_count > 0;
+      return is_own_row(row) && row.key.tenure_index == key.tenure_index && row.failover_count > 0;
     });
     for (size_t index = rows.size(); index-- > 0;) {
       const auto [tenure_index, process] = rows[index].key;
@@ -165,7 +165,9 @@ void Account::append_bytes(Bytes& output) const {
 }
 
 Bytes Account::encode_bytes() const {
+  constexpr size_t usual_size = 384;
   Bytes bytes;
+  bytes.reserve(usual_size);
   append_bytes(bytes);
   return bytes;
 }
@@ -197,10 +199,18 @@ void Account::merge_term(Generation generation, const TermRow& row) {
 
 GatewayRow& Account::get_gateway_row(Generation generation, RowKey writer) {
   AccountSection& section = get_row(sections_, generation);
+  const RowKey key{std::max(writer.tenure_index, section.gateway_base.end_index), writer.process};
+  uint64_t moved_count = 0;
   for (GatewayRow& row : section.gateways) {
-    if (row.key.process == writer.process && row.get_queued_count() > 0) return row;
+    const uint64_t count = row.key.process == key.process && row.key != key ? row.get_queued_count() : 0;
+    if (count == 0) continue;
+    row.passed_count += count;
+    get_row(section.receipts, {row.key, key.process}).received_count += count;
+    moved_count += count;
   }
-  return get_row(section.gateways, {std::max(writer.tenure_index, section.gateway_base.end_index), writer.process});
+  GatewayRow& row = get_row(section.gateways, key);
+  row.entered_count += moved_count;
+  return row;
 }
 
 void Account::count_received_packet(Generation generation, ReceiptRow::Key key) {

@@ -94,7 +94,7 @@ class Account {
   // Returns whether the account has changed.
   bool merge_account(const Account& other);
   void merge_term(Generation generation, const TermRow& row);
-  // Returns the row to which `writer` adds its counts. It keeps an earlier one until that has no queued packet.
+  // Returns the row to which `writer` adds its counts. The queued packets of its earlier rows pass to that one.
   GatewayRow& get_gateway_row(Generation generation, RowKey writer);
   void count_received_packet(Generation generation, ReceiptRow::Key key);
   // Records that the packets of inactive senders will not reach `reader` any more. Its failure then cannot explain

@@ -19,6 +19,8 @@ void append_compact(const T& value, Bytes& output) {
     append_compact(value.size(), output);
     for (const auto& element : value) append_compact(element, output);
   } else {
+    // Most sizes need only this byte.
+    output.push_back(0);
     const size_t start = output.size();
     if constexpr (std::ranges::range<T>) {
       for (const auto& element : value) append_compact(element, output);
@@ -27,8 +29,11 @@ void append_compact(const T& value, Bytes& output) {
                  codec_detail::tie_fields(value));
     }
     while (output.size() > start && output.back() == 0) output.pop_back();
-    auto position = static_cast<ptrdiff_t>(start);
-    emit_varint(output.size() - start, [&](uint8_t byte) { output.insert(output.begin() + position++, byte); });
+    size_t index = start - 1;
+    emit_varint(output.size() - start, [&](uint8_t byte) {
+      if (index >= start) output.insert(output.begin() + static_cast<ptrdiff_t>(index), 0);
+      output[index++] = byte;
+    });
   }
 }
 

@@ -119,9 +119,11 @@ struct OwnerCounts {
   SiteTotals earlier_totals;
   // The downstream packets that have received a sequence number.
   uint64_t sent_count = 0;
+  // The returned packets that it has received again.
+  uint64_t regained_count = 0;
 
   STACKBOND_FIELDS(sent_bytes, queue_dropped_count, received_count, returned_count, forwarded_position, is_final,
-                   report, earlier_totals, sent_count);
+                   report, earlier_totals, sent_count, regained_count);
   friend bool operator==(const OwnerCounts&, const OwnerCounts&) = default;
 };
 

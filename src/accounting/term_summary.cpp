@@ -9,10 +9,17 @@ OpenPackets count_open_packets(const TermRow& term, std::vector<HolderCorrection
   const uint64_t returned_count = std::max(holder.returned_count, holder.is_final ? 0 : owner.returned_count);
   OpenPackets packets{subtract_saturated(entered_count, returned_count + owner.queue_dropped_count)};
   if (owner.is_final) packets.unsent_count = subtract_saturated(packets.count, owner.sent_count);
+  if (!owner.is_final && holder.is_final && owner.sent_bytes == 0) packets.silent_count = packets.count;
   if (holder.is_final) return packets;
-  const auto correction = static_cast<int64_t>(entered_count - holder.handed_count) -
-                          static_cast<int64_t>(returned_count - holder.returned_count);
-  if (correction != 0) corrections.push_back({holder.writer, correction});
+  // The owner's last returns follow everything that it has received, so only a later term can explain them.
+  const uint64_t uncopied_count = returned_count - holder.returned_count;
+  const auto last_count =
+      static_cast<int64_t>(std::min(uncopied_count, subtract_saturated(returned_count, owner.regained_count)));
+  const int64_t excess_count =
+      static_cast<int64_t>(entered_count - holder.handed_count) - static_cast<int64_t>(uncopied_count) + last_count;
+  for (const int64_t count : {excess_count, -last_count}) {
+    if (count != 0) corrections.push_back({holder.writer, count});
+  }
   packets.uncertain_count = owner.is_final ? entered_count - owner.received_count : packets.count;
   packets.failed_holder = holder.writer;
   return packets;
@@ -21,7 +28,9 @@ OpenPackets count_open_packets(const TermRow& term, std::vector<HolderCorrection
 // Returns how many of `packets` the site has not settled.
 uint64_t subtract_settled_packets(const OpenPackets& packets, uint64_t settled_count,
                                   std::vector<HolderCorrection>& corrections) {
-  const uint64_t max_sent_count = subtract_saturated(packets.count, packets.unsent_count);
+  // An owner reports bytes before it sends them, so a failed holder's term is the likelier source of an excess.
+  const uint64_t silent_count = packets.failed_holder != RowKey() ? packets.silent_count : 0;
+  const uint64_t max_sent_count = subtract_saturated(packets.count, packets.unsent_count + silent_count);
   if (settled_count > max_sent_count)
     corrections.push_back({packets.failed_holder, static_cast<int64_t>(settled_count - max_sent_count)});
   return packets.count - std::min(max_sent_count, settled_count);
@@ -41,6 +50,7 @@ void OpenPackets::append_packets(const OpenPackets& later) {
   count += later.count;
   uncertain_count += later.uncertain_count;
   unsent_count += later.unsent_count;
+  silent_count += later.silent_count;
   if (later.failed_holder != RowKey()) failed_holder = later.failed_holder;
 }
 

@@ -49,9 +49,11 @@ struct OpenPackets {
   RowKey failed_holder;
   // Those that have certainly not left for the site.
   uint64_t unsent_count = 0;
+  // Those of an owner that failed before it had reported any sent byte.
+  uint64_t silent_count = 0;
 
   void append_packets(const OpenPackets& later);
-  STACKBOND_FIELDS(count, uncertain_count, failed_holder, unsent_count);
+  STACKBOND_FIELDS(count, uncertain_count, failed_holder, unsent_count, silent_count);
   friend bool operator==(const OpenPackets&, const OpenPackets&) = default;
 };
 

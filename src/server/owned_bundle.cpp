@@ -172,7 +172,9 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
 
 void OwnedBundle::handle_record(const trunk::DownstreamPacket& record, TimePoint now) {
   if (!link_ || record.packet.empty() || record.packet.size() > max_packet_size) return;
-  ++term_row_.owner.received_count;
+  OwnerCounts& counts = term_row_.owner;
+  ++counts.received_count;
+  if (counts.regained_count < counts.returned_count) ++counts.regained_count;
   link_->enqueue_packet(record.packet, returned_enqueue_times_.empty() ? now : take_returned_enqueue_time());
 }
 

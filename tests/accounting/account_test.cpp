@@ -91,6 +91,25 @@ TEST(AccountTest, KernelCountsWhatAFailedProcessHasNotReported) {
   EXPECT_EQ(count_explained_packets(account), 30);
 }
 
+TEST(AccountTest, ReturnedPacketsThatNoCopyOfTheHolderHasCountOnce) {
+  for (const uint64_t regained_count : {0, 2}) {
+    const OwnerCounts owner{
+        .received_count = 2 + regained_count, .returned_count = 2, .is_final = true, .regained_count = regained_count};
+    EXPECT_EQ(
+        count_explained_packets(make_account({make_term(1, {.writer = first_holder}, owner)}, {{.key = first_holder}})),
+        2);
+  }
+}
+
+TEST(AccountTest, QueuedPacketsPassToTheRowOfTheNextTenure) {
+  Account account;
+  account.get_gateway_row(first_generation, first_holder).entered_count = 5;
+  const GatewayRow& row = account.get_gateway_row(first_generation, {2, first_holder.process});
+  EXPECT_EQ(row.key.tenure_index, 2);
+  EXPECT_EQ(row.get_queued_count(), 5);
+  EXPECT_EQ(count_unconfirmed_packets(account), 5);
+}
+
 TEST(AccountTest, PassedPacketsArePendingWhileTheirSenderIsActive) {
   Account account = make_account({}, {{.key = first_holder, .entered_count = 3, .passed_count = 3}});
   account.count_received_packet(first_generation, {first_holder, second_holder.process});

@@ -1,4 +1,5 @@
 #include "gateway/forwarding/trunk_window.h"
+#include "ledger/account_record.h"
 #include "tests/gateway/gateway_fixture.h"
 
 namespace stackbond {
@@ -131,6 +132,38 @@ TEST_F(GatewayCounters, BillsAFencedOwnersLastBytesOnce) {
   first.copy.term.owner.sent_bytes = 600;
   first.send_claim(1, 1, first_session, first.copy);
   EXPECT_EQ(get_counters().down().delivered_bytes(), 620);
+}
+
+TEST_F(GatewayCounters, FoldsOldRowsAndKeepsTheirFigures) {
+  const auto read_stored_account = [&] {
+    ledger::AccountChunk chunk;
+    EXPECT_TRUE(chunk.ParseFromString(store_.read_key(make_account_prefix(ShardId{1}) + "0").value));
+    return read_account(chunk.accounts().at(0));
+  };
+  const auto run_for = [&](Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 100ms) {
+      run_ledger();
+      core_port_.return_probes(*gateway_);
+    }
+  };
+  for (uint32_t epoch = 1; epoch <= 3; ++epoch) {
+    commit_epoch(epoch, first_owner);
+    restart_gateway();
+    TrunkPeer owner = connect_trunk(first_owner);
+    owner.send_claim(epoch);
+    send_core_packets(2);
+    owner.send_records(trunk::Checkpoint{.bundle_id = bundle_id, .epoch = Epoch{epoch}, .sent_bytes = 200});
+    run_for(1s);
+  }
+  const Account before = read_stored_account();
+  ASSERT_EQ(before.get_sections().at(0).terms.size(), 3);
+  run_for(std::chrono::minutes(11));
+  commit_epoch(4, Incarnation{});
+  run_for(1s);
+  const Account after = read_stored_account();
+  EXPECT_EQ(after.get_sections().at(0).terms.size(), 1);
+  EXPECT_EQ(after.get_sections().at(0).gateways.size(), 1);
+  EXPECT_EQ(after.compute_totals(), before.compute_totals());
 }
 
 TEST_F(GatewayCounters, SavesTheUsageOnRequest) {

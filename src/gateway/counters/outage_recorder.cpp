@@ -17,7 +17,9 @@ constexpr Duration min_commit_interval = timing::stall_timeout;
 constexpr Duration min_pause_commit_interval = 10 * min_commit_interval;
 
 ledger::ShardOutage extend_outage(ledger::ShardOutage outage, Duration earlier_duration) {
-  outage.set_start_unix_ms(std::max<int64_t>(outage.start_unix_ms() - earlier_duration / 1ms, 0));
+  // 0 means an unknown start.
+  if (outage.start_unix_ms() != 0)
+    outage.set_start_unix_ms(std::max<int64_t>(outage.start_unix_ms() - earlier_duration / 1ms, 1));
   return outage;
 }
 
