@@ -44,6 +44,9 @@ A hash of one address remains: each probe with that address is dropped, exactly 
 A linear hash of both can also hide a member, if it sends all three spare sources of a destination to it. The usual exclusive or never does, because two of them differ in the last bit.
 Only a holder can vary destinations, so a gateway that has handed over for such a fault stays degraded for 60 s, and then loses packets again for one detection.
 
+The sweep first went to any announced address. A restarted gateway then never got its shards back: the new holder still announced the standby's address with
+the same rank, and the routers divided the ports between the two. The sweep goes to the link address, or to a held block.
+
 Detection takes about 0.3 to 0.5 s with two members (simulated). What is lost until then counts as delivered, as a drop inside the core does. The first version
 listed the outage from the detection, and the simulator found uncounted downstream packets before it. It now starts 3 s earlier.
 

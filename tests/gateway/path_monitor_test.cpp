@@ -292,6 +292,14 @@ TEST_P(PathTargetTest, KeepsThePreviousAddressUntilTheRouterHasTheNewRoute) {
   });
 }
 
+TEST_P(PathTargetTest, StandbyRouteThatARouterSharesWithAnotherGatewayIsNoDeadFlow) {
+  probing = {.has_standby_route = true};
+  drops_probe = [](uint32_t /*router_index*/, const PathProbe& probe) {
+    return !is_link_probe(probe) && probe.source.port % 2 == 1;
+  };
+  run_for(5s, [&] { ASSERT_EQ(path->get_lasting_quality(), PathQuality::full); });
+}
+
 INSTANTIATE_TEST_SUITE_P(LinkAddresses, PathTargetTest, testing::Bool());
 
 }  // namespace

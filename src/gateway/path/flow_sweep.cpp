@@ -28,7 +28,7 @@ void FlowSweep::write_round(const ProbeTarget& target, const ProbeSeries& contro
                             const std::optional<ProbeAddresses>& block, bool adds_flows, ProbeWriter& writer) {
   const bool has_block = block && block->address_count > probe_source_count;
   const bool has_new_loss = count_losses(control);
-  update_state(has_block);
+  update_state(has_block, has_new_loss);
   const bool is_testing_fault = has_new_loss || (has_silent_flows() && state_ != State::untested_addresses);
   const size_t count = is_testing_fault ? max_flow_count : flows_.size() + (adds_flows ? 1 + size_t{has_block} : 0);
   for (; flows_.size() < std::min(count, max_flow_count); next_index_ = (next_index_ + 1) % ProbeFlow::port_count)
@@ -62,7 +62,7 @@ bool FlowSweep::count_losses(const ProbeSeries& control) {
 }
 
 // Silent flows also return when the target changes, so only many new ones show a repair.
-void FlowSweep::update_state(bool has_block) {
+void FlowSweep::update_state(bool has_block, bool has_new_loss) {
   // That takes more rounds than another flow needs to count as silent.
   constexpr int min_returned_count = (min_flow_loss_count + 2) * max_flow_count;
   const bool has_silent_port =
@@ -70,7 +70,7 @@ void FlowSweep::update_state(bool has_block) {
   if (has_suspected_flow() || state_ == State::untested_addresses) returned_count_ = 0;
   untested_round_count_ = state_ == State::untested_addresses ? untested_round_count_ + 1 : 0;
   if (state_ == State::clean && std::ranges::count(flows_, true, &Flow::is_silent) < min_silent_flow_count) return;
-  if (returned_count_ >= min_returned_count || untested_round_count_ > max_untested_round_count) {
+  if ((returned_count_ >= min_returned_count && !has_new_loss) || untested_round_count_ > max_untested_round_count) {
     state_ = State::clean;
   } else if (has_silent_port || state_ == State::dead_ports) {
     state_ = State::dead_ports;

@@ -18,8 +18,8 @@ class FlowSweep {
   // One of 100 flows takes the dead member of 16 with a probability of 99.8%. The rest takes under 500 ms.
   static constexpr Duration max_detection_time = 3s;
 
-  // Call it in each round in which `control`, the series of `target`, has had a return. `block` has that target if the
-  // thread holds it. Without `adds_flows`, only a sign of a fault makes it test new flows.
+  // Call it in each round in which `control`, the series of `target`, has had a return. The thread holds `block`, and
+  // the core routes it here. Without `adds_flows`, only a sign of a fault makes it test new flows.
   void write_round(const ProbeTarget& target, const ProbeSeries& control, const std::optional<ProbeAddresses>& block,
                    bool adds_flows, ProbeWriter& writer);
   void record_return(const ProbeLabel& label);
@@ -49,7 +49,7 @@ class FlowSweep {
 
   // Returns whether a flow that is not silent yet has lost a probe.
   bool count_losses(const ProbeSeries& control);
-  void update_state(bool has_block);
+  void update_state(bool has_block, bool has_new_loss);
 
   absl::InlinedVector<Flow, max_flow_count> flows_;
   uint16_t next_index_ = 1;

@@ -24,6 +24,8 @@ void RouterPath::set_primary_target(const std::optional<ProbeTarget>& target,
                                     const std::optional<ProbeAddresses>& held_block) {
   held_block_ = held_block;
   primary_target_ = target;
+  // Without link probes, nothing could show the repair of a dead flow.
+  if (!held_block && !link_.has_ever_returned()) sweep_ = {};
   if (target) return;
   primary_ = {};
   stable_round_count_ = 0;
@@ -73,13 +75,19 @@ void RouterPath::write_probes(uint64_t round, const std::optional<IpAddress>& id
     writer.write_probe(*link_target_);
     link_.record_send();
   }
-  const bool has_route = primary_.has_ever_returned() && !primary_.has_failed();
-  const ProbeSeries& control = has_route ? primary_ : link_;
-  if (!control.has_ever_returned() || control.get_silent_round_count() > 0) return;
-  ProbeTarget target = has_route ? primary_target_.value() : link_target_.value();
+  write_sweep_probes(needs_sweep || round % idle_sweep_interval == 0, writer);
+}
+
+// Two gateways can announce a standby's address with equal ranks. A router then divides its flows among them, which
+// would look like a dead member.
+void RouterPath::write_sweep_probes(bool adds_flows, ProbeWriter& writer) {
+  const bool has_held_route = held_block_ && primary_.has_ever_returned() && !primary_.has_failed();
+  const bool has_link = link_.has_ever_returned() && !link_.has_failed();
+  const ProbeSeries& control = has_link ? link_ : primary_;
+  if ((!has_link && !has_held_route) || control.get_silent_round_count() > 0) return;
+  ProbeTarget target = has_link ? link_target_.value() : primary_target_.value();
   target.label.flow = control.get_flow();
-  sweep_.write_round(target, control, has_route ? held_block_ : std::nullopt,
-                     needs_sweep || round % idle_sweep_interval == 0, writer);
+  sweep_.write_round(target, control, has_held_route ? held_block_ : std::nullopt, adds_flows, writer);
 }
 
 void RouterPath::record_return(const ProbeLabel& label, uint64_t age) {

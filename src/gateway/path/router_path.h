@@ -61,6 +61,7 @@ class RouterPath {
   [[nodiscard]] bool is_link_down() const { return link_.has_ever_returned() && link_.has_failed(); }
   [[nodiscard]] bool prefers_link() const;
   void retry_failed_route();
+  void write_sweep_probes(bool adds_flows, ProbeWriter& writer);
 
   const CorePort& core_port_;
   ProbeLabel label_;
