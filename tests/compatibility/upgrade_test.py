@@ -53,6 +53,11 @@ class UpgradeTest(ReleaseTest):
         if self.has_history:
             self.start_radius()
 
+    def is_healthy(self) -> bool:
+        warnings = self.group.core.try_script("stackbondctl status").stderr
+        print(warnings, end="")
+        return not warnings
+
     def add_ipv6_addresses(self) -> None:
         for name, number in zip((*CORE_NAMES, self.group.router.name), (1, 2, 3, 254), strict=True):
             self.group.hosts[name].run_script(f"ip address replace fd00::{number}/64 dev eth0 nodad")
@@ -91,7 +96,7 @@ class UpgradeTest(ReleaseTest):
             self.assertEqual(numbers, sorted(set(numbers)))
             if version == "0.3.0":
                 self.assertLess(flow.longest_stall_s, MAX_STALL_S)
-        wait_until("status has no warning", lambda: not self.group.core.try_script("stackbondctl status").stderr)
+        wait_until("status has no warning", self.is_healthy)
         wait_until("every missing packet is counted", lambda: self.count_upstream_loss() >= stream.get_missing_count())
         self.assertTrue(contains_values(self.group.run_ctl("subscriber list")["subscribers"], subscribers))
         for earlier, row in zip(usage, self.group.run_ctl("subscriber usage")["usage"], strict=True):

@@ -20,6 +20,8 @@ DnsLookup::DnsLookup(EventLoop& loop, const std::string& name, Database database
     } else {
       handle_result(query, status, 0, nullptr);
     }
+    // For a name that the hosts file lacks, c-ares 1.18 reports that no server could be contacted.
+    if (database == Database::hosts_file && query->status == ARES_ECONNREFUSED) query->status = ARES_ENOTFOUND;
   }
 }
 
