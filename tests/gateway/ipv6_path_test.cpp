@@ -67,6 +67,22 @@ TEST_F(Ipv6PathTest, ThirdGatewayReplacesHolderAndStandbyWithoutIpv6) {
   EXPECT_THAT(group.take_transcript(), testing::IsEmpty());
 }
 
+TEST_F(Ipv6PathTest, GatewayWithoutIpv6ReplacesAStandbyWithoutTheLedger) {
+  GatewayGroup::Node& third = group.start_gateway(3);
+  group.run_for(5s);
+  const bool is_second_standby = group.read_shard().standby_id() == 2;
+  GatewayGroup::Node& standby = is_second_standby ? third : second;
+  GatewayGroup::Node& other = is_second_standby ? second : third;
+  other.core_port.drops_ipv6 = true;
+  group.run_for(4s);
+  ASSERT_EQ(group.read_shard().standby_id(), to_underlying(standby.options.gateway_id));
+  standby.has_ledger_link = standby.reports_quorum = false;
+  for (int count = 0; count < 3; ++count) {
+    group.run_for(2500ms);
+    EXPECT_EQ(group.read_shard().standby_id(), to_underlying(other.options.gateway_id));
+  }
+}
+
 TEST(Ipv6GroupTest, GatewaysWithoutIpv6ShareTheShards) {
   GatewayGroup group;
   group.add_pool("100.64.0.0/16", 0, 8, "2001:db8::/48");

@@ -238,8 +238,8 @@ size_t HolderRole::get_standby_rank(GatewayId gateway_id, PathQuality path_quali
   const size_t gateway_count = context_.directory.get_gateway_count();
   const bool is_suspected =
       gateway_id == removed_standby_id_ && context_.now < removal_time_ + standby_penalty_duration;
-  const size_t rank = is_suspected ? gateway_count : shard_.get_standby_rank(gateway_id);
-  return path_quality == PathQuality::full ? rank : gateway_count + 1 + rank;
+  if (is_suspected) return 2 * gateway_count;
+  return shard_.get_standby_rank(gateway_id) + (path_quality == PathQuality::full ? 0 : gateway_count);
 }
 
 void HolderRole::close_link() {
