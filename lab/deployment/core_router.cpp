@@ -122,10 +122,11 @@ void CoreRouter::update_announcements(size_t index, const FaultEffects& effects,
     peer.announcements.clear();
   } else if (has_link) {
     peer.announcements.clear();
-    for (const auto& [table_id, prefix] : peer.tables.list_routes()) {
+    for (const auto& [table_id, metric, prefix] : peer.tables.list_routes()) {
       if (table_id != RouteAnnouncer::routing_table_id && table_id != RouteAnnouncer::routing_table_id + 1) continue;
-      uint8_t& best_table_id = peer.announcements.try_emplace({prefix.address, prefix.length}, table_id).first->second;
-      best_table_id = std::min(best_table_id, table_id);
+      const std::pair cost(table_id, metric);
+      auto& best_cost = peer.announcements.try_emplace({prefix.address, prefix.length}, cost).first->second;
+      best_cost = std::min(best_cost, cost);
     }
   }
 }
@@ -133,13 +134,13 @@ void CoreRouter::update_announcements(size_t index, const FaultEffects& effects,
 GatewayRouteMap CoreRouter::select_routes() const {
   GatewayRouteMap routes;
   for (size_t index = 0; index < peers_.size(); ++index) {
-    for (const auto& [prefix, table_id] : peers_[index].announcements) {
+    for (const auto& [prefix, cost] : peers_[index].announcements) {
       size_t& best_index = routes.try_emplace(prefix, index).first->second;
-      const uint8_t best_table_id = peers_[best_index].announcements.at(prefix);
+      const auto best_cost = peers_[best_index].announcements.at(prefix);
       // Among equal routes, BGP keeps the current one.
       const auto current = selected_routes_.find(prefix);
       const bool is_current = current != selected_routes_.end() && current->second == index;
-      if (table_id < best_table_id || (table_id == best_table_id && is_current)) best_index = index;
+      if (cost < best_cost || (cost == best_cost && is_current)) best_index = index;
     }
   }
   // A prefix without any route keeps its last, so that the checker can expect every packet at a gateway's host.

@@ -36,8 +36,9 @@ class CoreRouter {
 
     std::optional<InterfaceMonitor> monitor;
     RouteSocket tables;
-    // The kernel table of each prefix, as the session last reported it. The lower table is preferred.
-    std::map<PrefixKey, uint8_t> announcements;
+    // The kernel table and the metric of each prefix, as the session last reported them. They stand for the length of
+    // the AS path and the MED, so the lowest pair is preferred.
+    std::map<PrefixKey, std::pair<uint8_t, uint32_t>> announcements;
     // The kernel reports a device's end before it removes the routes, so the tables are read repeatedly until then.
     TimePoint read_deadline = distant_past;
     // When BFD's packets stopped, or no_deadline.

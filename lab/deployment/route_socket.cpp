@@ -7,6 +7,8 @@
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 
+#include <cstring>
+
 #include "base/ids.h"
 #include "net/native_address.h"
 #include "net/netlink_request.h"
@@ -68,12 +70,17 @@ void RouteSocket::remove_route(const IpPrefix& prefix) {
   exchange_request();
 }
 
-std::vector<std::pair<uint8_t, IpPrefix>> RouteSocket::list_routes() {
-  std::vector<std::pair<uint8_t, IpPrefix>> routes;
+std::vector<RouteSocket::ListedRoute> RouteSocket::list_routes() {
+  std::vector<ListedRoute> routes;
   const auto add_route = [](const nlmsghdr* message, void* output) {
     const auto& header = get_header<rtmsg>(message);
+    uint32_t metric = 0;
+    if (const ByteView bytes = find_attribute<rtmsg>(message, RTA_PRIORITY); bytes.size() == sizeof metric)
+      std::memcpy(&metric, bytes.data(), sizeof metric);
     static_cast<decltype(routes)*>(output)->push_back(
-        {header.rtm_table, {IpAddress::from_bytes(find_attribute<rtmsg>(message, RTA_DST)), header.rtm_dst_len}});
+        {header.rtm_table,
+         metric,
+         {IpAddress::from_bytes(find_attribute<rtmsg>(message, RTA_DST)), header.rtm_dst_len}});
     return MNL_CB_OK;
   };
   nlmsghdr* request = start_request(RTM_GETROUTE, NLM_F_DUMP);

@@ -26,8 +26,12 @@ class RouteSocket {
   // the host's own packets.
   void set_route(const IpPrefix& prefix, const IpAddress& next_hop, const std::optional<IpAddress>& source);
   void remove_route(const IpPrefix& prefix);
-  // Returns the table and the destination of every route.
-  std::vector<std::pair<uint8_t, IpPrefix>> list_routes();
+  struct ListedRoute {
+    uint8_t table_id = 0;
+    uint32_t metric = 0;
+    IpPrefix destination;
+  };
+  std::vector<ListedRoute> list_routes();
   // Creates or replaces a resilient next-hop group with the kernel's maximum of 65,535 buckets. A new member takes over
   // only buckets that have carried no packet for `idle_timeout`.
   void set_resilient_group(uint32_t group_id, std::span<const uint32_t> next_hop_ids,
