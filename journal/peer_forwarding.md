@@ -49,6 +49,8 @@ keeps its route and its connection, and their absence at the holder is the outag
   watermark seemed 100 ms ahead, and seed 61 reordered. Each side now bounds the offset from above, and a watermark uses the safe bound.
 - *The holder's probes show every failure of a forwarder's link.* Not if the router changes its route within the same 25 ms:
   `link_failure_in_handover_lists_no_outage` lost 1 or 2 packets without an outage. The forwarder now reports such a failure (`LinkFailure`).
+- *A packet that the times do not refute is the older one.* Over a slow link the times refute nothing, and seed 781001124 reordered a flow that
+  left the holder at its first packets. Such a packet now waits, and is dropped if it is in doubt, except just after a handover.
 - *A drain should wait for the end of the forwarding.* A router whose BIRD has died returns probes over its stale routes for ever. `drain`
   warns after 5 s. SIGTERM waits for probes only until its timeout, and for subscribers' packets without one.
 
@@ -62,5 +64,8 @@ would narrow the doubt from two polls to the paths' real difference. Dropping ev
 
 Of 3,000 plans, one in which a single gateway's changes were late dropped a packet in the same way: a late announcement and a timely
 withdrawal gave a route that lasted 10 ms. In those plans the routers now change their routes every 100 ms.
+
+Seed 5005110 of the drains still drops and counts one packet: a late route change takes an unknown flow away from the new holder 5 ms after a
+shard has returned to it.
 
 A drained gateway has no replica, so it cannot forward for a subscriber that is added later.

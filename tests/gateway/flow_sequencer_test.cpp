@@ -79,6 +79,18 @@ TEST(FlowSequencerTest, DropsAPacketOnlyIfADoubtfulOneHasPassedIt) {
   EXPECT_THAT(harness.dropped, ElementsAre(2));
 }
 
+TEST(FlowSequencerTest, PacketFromASlowLinkDoesNotPassThoseOfAnUnknownFlow) {
+  SequencerHarness harness;
+  const SourceId peer = harness.sequencer.add_source(distant_past);
+  harness.add_packet(SourceId::core_port, 1, 1, sequencer_start);
+  const Bytes bytes = make_ip_packet(IpAddress::from_ipv4(1), IpAddress::from_ipv4(1));
+  harness.sequencer.add_packet(
+      peer, {BundleId{2}, bytes, sequencer_start - 100ms, sequencer_start + 200ms, /*is_stale=*/true});
+  harness.advance_to(sequencer_start + 1s, {peer});
+  EXPECT_THAT(harness.accepted[1], ElementsAre(1));
+  EXPECT_THAT(harness.dropped, ElementsAre(2));
+}
+
 TEST(FlowSequencerTest, DropsAPacketThatHasWaitedTooLong) {
   SequencerHarness harness;
   harness.sequencer.add_source(distant_past);

@@ -12,9 +12,9 @@ constexpr Duration min_idle_duration = FlowSequencer::switch_delay + FlowSequenc
 
 }  // namespace
 
-FlowSequencer::SourceId FlowSequencer::add_source(TimePoint settling_time) {
+FlowSequencer::SourceId FlowSequencer::add_source(TimePoint settling_time, TimePoint certainty_deadline) {
   last_source_ = SourceId{to_underlying(last_source_) + 1};
-  sources_.emplace(last_source_, Source{distant_past, settling_time});
+  sources_.emplace(last_source_, Source{distant_past, settling_time, certainty_deadline});
   return last_source_;
 }
 
@@ -63,8 +63,9 @@ bool FlowSequencer::may_pass(const Flow& flow, SourceId source, const TimedPacke
   if (flow.source != source && flow.source != SourceId::none) return false;
   if (nodes_[flow.first_index - queue_.get_first_index()].source == source) return false;
   // A packet of a flow that has returned can still wait for the others, unless an earlier one has passed them.
-  return flow.has_passed_list ||
-         packet.earliest_time - flow.get_tolerance() <= queue_.get_packet(flow.first_index).latest_time;
+  if (flow.has_passed_list) return true;
+  if (flow.was_idle && packet.is_stale && packet.earliest_time >= sources_.at(source).certainty_deadline) return false;
+  return packet.earliest_time - flow.get_tolerance() <= queue_.get_packet(flow.first_index).latest_time;
 }
 
 TimePoint FlowSequencer::find_other_watermark(SourceId source) const {

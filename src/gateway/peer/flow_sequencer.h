@@ -35,8 +35,8 @@ class FlowSequencer {
   FlowSequencer(PeerMemoryUse& memory, Output& output) : memory_(memory), output_(output), queue_(memory) {}
 
   // Once the core port's watermark has passed `settling_time`, unknown flows are assumed to have used the oldest added
-  // source, and not the core port.
-  SourceId add_source(TimePoint settling_time);
+  // source, and not the core port. Before `certainty_deadline` that holds even if a packet's time is in doubt.
+  SourceId add_source(TimePoint settling_time, TimePoint certainty_deadline = distant_past);
   void remove_source(SourceId source) { sources_.erase(source); }
   // The source has passed every packet that reached its first gateway before `time`.
   void set_watermark(SourceId source, TimePoint time) { sources_.at(source).watermark = time; }
@@ -56,6 +56,7 @@ class FlowSequencer {
   struct Source {
     TimePoint watermark;
     TimePoint settling_time;
+    TimePoint certainty_deadline;
   };
 
   struct Flow {
@@ -99,7 +100,7 @@ class FlowSequencer {
 
   PeerMemoryUse& memory_;
   Output& output_;
-  std::map<SourceId, Source> sources_{{SourceId::core_port, {distant_past, distant_past}}};
+  std::map<SourceId, Source> sources_{{SourceId::core_port, {distant_past, distant_past, distant_past}}};
   SourceId last_source_ = SourceId::core_port;
   absl::flat_hash_map<uint64_t, Flow> flows_;
   PacketQueue queue_;

@@ -11,8 +11,9 @@ constexpr Duration max_connection_delay = timing::progress_timeout;
 void PeerReceiver::expect_forwarder(GatewayId gateway_id) {
   if (!is_tracking()) unordered_time_ = distant_past;
   link_failure_times_.clear();
-  peers_.push_back(
-      {.gateway_id = gateway_id, .source = sequencer_.add_source(distant_past), .receive_time = context_.now});
+  peers_.push_back({.gateway_id = gateway_id,
+                    .source = sequencer_.add_source(distant_past, context_.now + peer::silence_timeout),
+                    .receive_time = context_.now});
   output_.take_packets(output_.size(), [this](const TimedPacket& packet) { add_core_packet(packet); });
 }
 
