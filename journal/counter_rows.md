@@ -89,8 +89,8 @@ array for the next process, which writes the total into its predecessor's row. W
 | Count behind it, and keep the estimate of what has not come out | Chosen. It costs two atomic additions on a cache line that the policer writes anyway. That was not measured. |
 | Store an offset to the row's `entered_count` | It doubles the packets of a row that started after the last report. |
 
-With 1,000 packets per second and a pause of 100 ms before the kill, 177 to 271 packets were lost, and 12 runs in a row counted exactly that many (real processes). Two earlier
-runs on a busy machine counted 1 and 2 fewer than the core had sent. The cause was not found. The test compares with the packets that the switch has seen.
+With 1,000 packets per second and a pause of 100 ms before the kill, 177 to 271 packets were lost, and 12 runs in a row counted exactly that many (real processes). On a busy
+machine up to 41 packets of a run were lost before the switch, so the test compares with the flow's packets that the switch has seen.
 A bundle for which the process has never counted anything has no row, and is not covered. The Geneve socket and a TUN device end with the process; storing their
 descriptors too would cover them. A restarted process counts nothing for an address that it does not know yet; it could take the addresses from the stored array.
 

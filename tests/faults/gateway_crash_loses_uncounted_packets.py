@@ -61,9 +61,10 @@ class SupervisedDeployment(Deployment):
 
 
 def count_arrivals(group: Deployment, address: str) -> None:
-    """The switch counts the flow's packets on their way from a router to a host."""
+    """The switch counts the flow's packets on their way from a router to a host, and no gateway's probe."""
     hosts = ", ".join(group.hosts)
-    rules = f"type filter hook forward priority 0; oifname {{ {hosts} }} ip daddr {address} counter name arrivals;"
+    match = f"oifname {{ {hosts} }} ip saddr {group.core['address']} ip daddr {address}"
+    rules = f"type filter hook forward priority 0; {match} counter name arrivals;"
     run_command("nft -f -", "switch", input=f"table bridge test {{ counter arrivals {{}}; chain c {{ {rules} }}; }}")
 
 
