@@ -65,7 +65,8 @@ would narrow the doubt from two polls to the paths' real difference. Dropping ev
 Of 3,000 plans, one in which a single gateway's changes were late dropped a packet in the same way: a late announcement and a timely
 withdrawal gave a route that lasted 10 ms. In those plans the routers now change their routes every 100 ms.
 
-Seed 5005110 of the drains still drops and counts one packet: a late route change takes an unknown flow away from the new holder 5 ms after a
+Of 16,500 new drain plans (simulated), 16,499 lose and reorder nothing and add under 200 ms. Seed 5005110 drops and counts one packet:
+a late route change takes an unknown flow away from the new holder 5 ms after a
 shard has returned to it.
 
 A drained gateway has no replica, so it cannot forward for a subscriber that is added later.
