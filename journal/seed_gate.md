@@ -28,8 +28,17 @@ These are simulated runs of `--plans faults`, shortly after the counters, probes
 | Seeds | Late | Wrong counter | `early_skip` | Other |
 |---|---|---|---|---|
 | 8,000 from 731000001 (at eae0d1e, 38 of its first 19,900 had uncounted loss) | 48 | 1: 731000725, which is the boundary of a lost owner and a lost site | 2 | 0 |
-| 6,000 from 830000001 | 27 | 2: 830000853 and 830001541, one or two packets each | 1 | 0 |
+| 6,000 from 830000001 | 27 | 2: 830000853 and 830001541, since fixed | 1 | 0 |
 
 Two of the early skips have [one cause](bugs/counters/write_bound_lost_with_next_owner.md), which is not fixed. In the third, 731007996, a stopping holder aborts its handover during a
 ledger outage. That commit applies when the ledger returns, the holder exits before its successor has its positions, and the owner is evicted at that moment. Nine upstream packets are skipped
 as `unconfirmed`. A stopping gateway should probably wait until its position report has arrived; that was not tried.
+
+Of 4,000 `core` seeds from 840000001, 10 were late, one [reordered packets](bugs/shard_roles/replaced_holder_forwards_overtaken_packets.md), and six had uncounted loss, which is not fixed:
+
+| Seeds | Faults that remain after the reduction |
+|---|---|
+| 840002220, 840002425, 840002486, 840003125 | A gateway restarts within 150 ms, and a late router still sends to it. Probably as in 752000146, whose new process does not know the subscriber's address yet. |
+| 840000847, 840001683 | A dead hash bucket, and a crash or route loss of the same gateway under 0.4 s later. Not traced; the outage probably begins with the second fault. |
+
+The checker is too strict in 761001570. Counts cannot tell packets apart, so after the loss of an owner's copy it should excuse as many packets as were offered in the last 600 ms, not only the missing ones.

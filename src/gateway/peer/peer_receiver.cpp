@@ -34,6 +34,9 @@ void PeerReceiver::add_connection(StreamId stream_id, SecureStream& stream, cons
                                 .source = sequencer_.add_source(now + FlowSequencer::switch_delay),
                                 .min_packet_time = std::max(unordered_time_ - FlowSequencer::max_path_skew,
                                                             now - max_connection_delay)});
+    // The core's packets pass without waiting until the new source has settled, and overtake those of such a holder.
+    if (takeover_.first == start.gateway_id && now < std::exchange(takeover_, {}).second + timing::resume_limit)
+      peer->min_packet_time = now + FlowSequencer::switch_delay;
   }
   peer->stream_id = stream_id;
   peer->receive_time = now;

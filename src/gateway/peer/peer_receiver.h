@@ -20,6 +20,8 @@ class PeerReceiver {
   void expect_forwarder(GatewayId gateway_id);
   // Call it while that gateway cannot connect, because the handover is not committed.
   void restart_connection_timeout();
+  // The gateway is replaced without a handover. If it still runs, the flows that it forwards may have moved here.
+  void record_takeover(GatewayId gateway_id) { takeover_ = {gateway_id, context_.now}; }
   void add_connection(StreamId stream_id, SecureStream& stream, const standby::ForwardingStart& start);
   [[nodiscard]] bool has_connection(StreamId stream_id) const;
   // Returns false if the connection should be closed.
@@ -67,6 +69,8 @@ class PeerReceiver {
   std::map<GatewayId, TimePoint> link_failure_times_;
   // The latest time at which a packet may have passed without waiting for a gateway that had older ones.
   TimePoint unordered_time_ = distant_past;
+  // The replaced holder until it connects, and the time of the takeover.
+  std::pair<GatewayId, TimePoint> takeover_;
 };
 
 }  // namespace stackbond
