@@ -83,6 +83,9 @@ void FlowSequencer::append_to_flow(Flow& flow, uint64_t index) {
 
 void FlowSequencer::pass_packet(Flow& flow, const TimedPacket& packet) {
   flow.passed_time = std::max(flow.passed_time, packet.earliest_time);
+  // A slow link leaves the order of a forwarded packet and the waiting ones unknown, so it counts as the later one.
+  if (packet.is_stale && packet.hop_count > 0 && flow.first_index != no_index)
+    flow.passed_time = std::max(flow.passed_time, packet.latest_time);
   output_.accept_packet(packet);
 }
 
