@@ -127,6 +127,10 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Why random plans miss a time limit](late_seeds.md)
 - [Audit of the promises](promise_audit.md)
 - [Random channel sets on real processes](real_random_sets.md)
+- [Review of the tests and promises that changed since eae0d1e](review_of_replaced_tests_0_4_0.md)
+- [A range of seeds and reduced plans instead of a list of failed seeds](seed_gate.md)
+- [Two routers in the simulator, and what the checker excuses](simulated_core.md)
+- [Counters under overload](starved_gateways.md)
 - [Audit of the structure](structure_audit.md)
 - [Review of changes that loosened a test](test_changes_review.md)
 - [What remains of the 50,000 seeds from 130000000](traced_seeds.md)

@@ -23,6 +23,9 @@ replacements, and not each assertion. No script entered `long_scripts.txt`, and 
 | `may_lose_owner_counts` accepts faults of any server and gateway, also pauses, and was widened after seed 731000725. | The proof needs the bundle's owner to lose its memory. It applies only to sites that have lost power. |
 | The gate tolerates 30 late seeds of 3,000, where eae0d1e had 5 and new ranges have about 16. | A doubling of the late share can pass. |
 
+Since this review, the guarantees state the holder's wait and the order of a returning flow, and the known issues list the drained gateway and
+seed 731007996. The token had been fixed in 20ed4949, with `MigrationTest.KeepsASitesUseOfAnUnstampedToken*`.
+
 ## Corrected findings
 
 | Finding | Correction |
