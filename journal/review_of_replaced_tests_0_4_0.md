@@ -1,6 +1,6 @@
 # Review of the tests and promises that changed since eae0d1e
 
-**Reviewed by** a model that wrote none of the code, up to commit 86d0ca6b. It built and ran nothing, so each statement that a test passes, or
+**Reviewed by** a model that wrote none of the code, up to commit 7a8f3515. It built and ran nothing, so each statement that a test passes, or
 fails at eae0d1e, comes from reading the test or from its author.
 
 It read the changed and deleted fault scripts and fixtures, the checker, the seed gate and the plan generators, the changed gateway and simulator
@@ -13,12 +13,9 @@ replacements, and not each assertion. No script entered `long_scripts.txt`, and 
 | Finding | Why it matters |
 |---|---|
 | A token that was issued before the upgrade and used between two restores can become unused again. | Only [restore_stamps.md](restore_stamps.md) says so, and no test shows it. The guarantee "also after several restores" denies it. |
-| A drained gateway cannot forward for a subscriber that is added later. | Only [peer_forwarding.md](peer_forwarding.md) says so, and no test shows it. The guarantees let a router follow "at any time". |
-| A holder without the ledger stops after a pause of 3 s, or 3 s without probes. | `docs/gateways.md` says so. The guarantees still promise traffic without a quorum, with no exception. The pause is a new cost: the deleted `OnlyGatewayWaitsBrieflyForItsRecordAfterAPause` resumed without a quorum. |
 | The drain plans were eased twice after seeds dropped packets: returning flows are steady, and routes change only every 100 ms if one gateway is late. | No seed judges order and counters with bursty flows or shorter routes. `FlappingRoutes*` has no skew between the paths. |
-| The assumption about a flow that returns says that its packets can be "late". | They are out of order. |
-| Seed 731007996 skips nine upstream packets in an aborted handover. | It is in [seed_gate.md](seed_gate.md), and neither a known issue nor a test. |
-| Three known issues have no failing test in CI: a crash with the Geneve or TUN port, the uncounted loss of 1 in 700 `core` seeds, and drain seed 5005110. | CI's ranges of seeds pass without them, so nothing notices a fix or a change for the worse. |
+| Six known issues have no failing test in CI. Two have none at all: a crash with the Geneve or TUN port, and a subscriber that is added after a drain. The others name only seeds: 1 in 700 `core` seeds, 761001570, 731007996 and drain seed 5005110. | CI's ranges of seeds pass without them, so nothing notices a fix or a change for the worse. |
+| A holder without the ledger stops after a pause of 3 s. | The guarantees state it, but it is a new cost, and only the failure of every router was an accepted one. |
 | The four `StreamFormat.KeepsTheRecordsOf*` tests were deleted without a replacement. | Store the records of stream version 4 before the release. |
 | `may_lose_owner_counts` accepts faults of any server and gateway, also pauses, and was widened after seed 731000725. | The proof needs the bundle's owner to lose its memory. It applies only to sites that have lost power. |
 | The gate tolerates 30 late seeds of 3,000, where eae0d1e had 5 and new ranges have about 16. | A doubling of the late share can pass. |
@@ -45,6 +42,8 @@ seed 731007996. The token had been fixed in 20ed4949, with `MigrationTest.KeepsA
 | `LinkFailsDuringTheHandoverOfTheOnlyShard` did not depend on the failed link, and replaced `CarrierLossDuringAHandoverIsListed`. | That test is back, beside `LinkFailsJustBeforeTheRouteChange`. |
 | `dead_host_loses_uncounted_packets` accepted any overcount. | The `unconfirmed` count bounds it. |
 | Nothing tested `SHARD_ID`, or a stored prefix outside `subscriber_prefixes`. | Each has a test. |
+| The guarantees called reordered packets "late", and promised traffic without a quorum with no exception. | Both sentences are corrected. |
+| Two losses were only in the journal: seed 731007996, and a subscriber that is added after a drain. | Both are known issues. |
 
 ## Proofs of new boundaries
 
