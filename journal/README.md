@@ -96,6 +96,7 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [A worker at its limit](worker_overload.md)
 - [A gateway that falls behind](gateway_overload.md)
 - [Who pays when a trunk or the core port is full](trunk_overload.md)
+- [Counters under overload](starved_gateways.md)
 
 ## Monitoring
 
@@ -105,6 +106,8 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 ## The lab and the tests
 
 - [A checker that judges from outside](checker.md)
+- [A range of seeds and reduced plans instead of a list of failed seeds](seed_gate.md)
+- [Two routers in the simulator, and what the checker excuses](simulated_core.md)
 - [One stall rule with a closed list of excuses](stall_rule.md)
 - [The checker and the tests allowed more than the promises](stricter_checker.md)
 - [Deterministic simulation](simulator.md)
@@ -128,9 +131,6 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Audit of the promises](promise_audit.md)
 - [Random channel sets on real processes](real_random_sets.md)
 - [Review of the tests and promises that changed since eae0d1e](review_of_replaced_tests_0_4_0.md)
-- [A range of seeds and reduced plans instead of a list of failed seeds](seed_gate.md)
-- [Two routers in the simulator, and what the checker excuses](simulated_core.md)
-- [Counters under overload](starved_gateways.md)
 - [Audit of the structure](structure_audit.md)
 - [Review of changes that loosened a test](test_changes_review.md)
 - [What remains of the 50,000 seeds from 130000000](traced_seeds.md)

@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""RADIUS-6, BUGS.md H7: subscribers whose records get no response do not delay the records of the others.
+"""RADIUS-6: subscribers whose records get no response do not delay the records of the others.
 
 2,000 sites are connected, with interim_interval_s = 10, so 200 of the documented 1,000 updates per second are due. The
 server stops responding to the records of 600 subscribers, as a proxy does when their realm's home server fails

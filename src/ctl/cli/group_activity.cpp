@@ -81,9 +81,9 @@ GroupSample take_group_sample(const Context& context, const GroupView& group) {
     management::Response response = scan_gateway(connection, /*includes_rows=*/true,
                                                  [&](const management::BundleScan& page) { pages.push_back(page); });
     const std::lock_guard lock(mutex);
-    // The record of a replaced gateway may have the same address. Release 0.2.0 sends the id 0.
+    // The record of a replaced gateway may have the same address.
     const uint32_t id = response.gateway().gateway_id();
-    if (id != 0 && !scanned_ids.insert(id).second) return response;
+    if (!scanned_ids.insert(id).second) return response;
     for (const management::BundleScan& page : pages) {
       add_scan_totals(page, sample.totals);
       add_rows(page.rows(), sample);
