@@ -1,6 +1,8 @@
 #include "agent/daemon/server_resolver.h"
 
 #include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/mount.h>
 
 #include "lab/deployment/files.h"
 #include "lab/deployment/process.h"
@@ -84,10 +86,17 @@ TEST_F(ResolverTest, ReadsOnlyTheNameServersOutsideTheHost) {
   EXPECT_THAT(read_name_servers({path_}), ElementsAre(name_server_->get_local_address().address));
 }
 
-TEST_F(ResolverTest, FindsANameInTheHostsFile) {
-  start_resolver("localhost");
-  ASSERT_TRUE(run_resolver_until([&] { return change_count_ > 0; }));
-  EXPECT_THAT(resolver_->get_address_lists(), ElementsAre(Contains(parse_address("127.0.0.1:4700"))));
+// c-ares answers "localhost" without that file, so the name is another.
+TEST_F(ResolverTest, FindsANameThatTheHostsFileHasInOneFamily) {
+  const std::filesystem::path hosts_path = directory_.get_path() / "hosts";
+  lab::write_text_file(hosts_path, "192.0.2.7 bond.example\n");
+  ASSERT_EQ(unshare(CLONE_NEWNS), 0);
+  ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
+  ASSERT_EQ(mount(hosts_path.c_str(), "/etc/hosts", nullptr, MS_BIND, nullptr), 0);
+  start_resolver("bond.example");
+  EXPECT_TRUE(run_resolver_until([&] { return change_count_ > 0; }));
+  EXPECT_THAT(resolver_->get_address_lists(), ElementsAre(Contains(parse_address("192.0.2.7:4700"))));
+  EXPECT_EQ(umount("/etc/hosts"), 0);
 }
 
 TEST_F(ResolverTest, FollowsTheAnswersThroughAnUplinkWhileTheSystemResolverFails) {
