@@ -42,3 +42,14 @@ Of 4,000 `core` seeds from 840000001, 10 were late, one [reordered packets](bugs
 | 840000847, 840001683 | A dead hash bucket, and a crash or route loss of the same gateway under 0.4 s later. Not traced; the outage probably begins with the second fault. |
 
 The checker is too strict in 761001570. Counts cannot tell packets apart, so after the loss of an owner's copy it should excuse as many packets as were offered in the last 600 ms, not only the missing ones.
+
+## 50,000 new seeds at 7be2355f
+
+`stackbond-lab simulate-random --seed 901000001 --count 50000` (simulated). No seed broke ownership, order or an acknowledgement, or had a wrong bill.
+257 missed a time limit, by at most 6.6 s. The seven below are not traced yet, and `reduce-plan` is the next step for each.
+
+| Kind | Seeds |
+|---|---|
+| `overcounted_loss` | 901001669 (17 packets), 901048184 (1) |
+| `uncounted_loss` | 901002196 (2), 901006767 (11), 901015960 (10) |
+| `early_skip`, upstream | 901031235 (1), 901045585 (8) |
