@@ -187,6 +187,7 @@ class Gateway::Impl {
     record.set_name(options_.name);
     record.set_trunk_address(options_.trunk_address.to_string());
     record.set_host(options_.host);
+    record.set_zone(options_.zone);
     record.set_thread_count(options_.thread_count);
     record.set_max_subscribers(options_.max_bundle_count);
     for (const IpPrefix& prefix : options_.group_prefixes) record.add_group_prefixes(prefix.to_string());

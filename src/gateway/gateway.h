@@ -33,6 +33,7 @@ struct GatewayOptions {
   uint32_t thread_index = 0;
   // See ledger::GatewayRecord.
   std::vector<IpPrefix> group_prefixes;
+  std::string zone;
   uint32_t max_bundle_count = default_gateway_bundle_count;
   // Only reports and takeover numbers use it.
   std::function<int64_t(TimePoint)> convert_to_unix_ms = [](TimePoint time) { return time.time_since_epoch() / 1ms; };

@@ -82,4 +82,9 @@ std::string read_host_setting(const ConfigValue& root) {
   return names.nodename;
 }
 
+std::string read_zone_setting(const ConfigValue& root) {
+  const std::optional<ConfigValue> zone = root.find("zone");
+  return zone ? read_process_name(*zone) : "";
+}
+
 }  // namespace stackbond

@@ -32,5 +32,7 @@ std::string read_interface_name(const ConfigValue& value);
 std::string read_process_name(const ConfigValue& value);
 // Reads the key `host` of `root`, whose default is the kernel's host name.
 std::string read_host_setting(const ConfigValue& root);
+// Reads the key `zone` of `root`. Returns an empty string without it.
+std::string read_zone_setting(const ConfigValue& root);
 
 }  // namespace stackbond

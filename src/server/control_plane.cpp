@@ -24,6 +24,7 @@ ledger::MemberRecord make_member_record(const ServerOptions& options) {
   ledger::MemberRecord record;
   record.set_name(options.name);
   record.set_host(options.host);
+  record.set_zone(options.zone);
   record.set_control_address(options.control_address.to_string());
   record.set_tunnel_address(options.tunnel_address.to_string());
   for (const SocketAddress& address : options.published_addresses) record.add_published_addresses(address.to_string());

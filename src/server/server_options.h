@@ -14,8 +14,9 @@ namespace stackbond {
 struct ServerOptions {
   ServerId server_id{};
   std::string name;
-  // As in GatewayOptions.
+  // Both are as in ledger::GatewayRecord.
   std::string host;
+  std::string zone;
   GroupKeyring group_key;
   // The Noise static key, which every server of the group has.
   KeyPair identity;

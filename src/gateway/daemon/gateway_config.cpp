@@ -110,6 +110,7 @@ GatewayConfig read_gateway_config(const ConfigFile& file) {
   config.group_key_path = root.get("group_key_file").to_path();
   config.options.trunk_address = read_specific_address(root.get("trunk_address"));
   config.options.host = read_host_setting(root);
+  config.options.zone = read_zone_setting(root);
   if (const auto value = root.find("threads")) config.options.thread_count = read_thread_count(*value, config.options);
   config.ledger = read_etcd_options(root.get("ledger"));
   // Each thread is a client, and a takeover starts twice as long after a failure as an eviction does.

@@ -68,6 +68,7 @@ ServerConfig read_server_config(const ConfigFile& file) {
   options.server_id = ServerId{root.get("id").to_integer<uint16_t>(1)};
   options.name = read_process_name(root.get("name"));
   options.host = read_host_setting(root);
+  options.zone = read_zone_setting(root);
   options.group_key = read_configured_keyring(root.get("group_key_file"));
   options.identity = KeyPair::from_private_key(read_configured_key(root.get("identity_key_file")));
   read_addresses(root, options);

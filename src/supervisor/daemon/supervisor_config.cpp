@@ -12,6 +12,7 @@ SupervisorConfig read_supervisor_config(const ConfigFile& file) {
   check_config_version(root);
   const ConfigValue ledger = root.get("ledger");
   SupervisorConfig config{.endpoint = read_specific_address(root.get("endpoint")).to_string(),
+                          .zone = read_zone_setting(root),
                           .ledger = read_etcd_options(ledger)};
   if (config.ledger.key_file.empty()) ledger.throw_error("missing keys ca_file, certificate_file and key_file");
   std::set<std::string> addresses;

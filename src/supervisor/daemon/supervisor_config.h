@@ -11,6 +11,7 @@ namespace stackbond::supervisor {
 struct SupervisorConfig {
   // This member's element of `ledger.endpoints`.
   std::string endpoint;
+  std::string zone;
   std::filesystem::path data_directory = "/var/lib/stackbond-ledger";
   // A path, or a name to find in PATH.
   std::string etcd_program = "etcd";
