@@ -20,7 +20,7 @@ constexpr Duration settle_duration = 2500ms;
 constexpr size_t min_silent_offer_count = 5;
 
 bool stops_owner(const Scenario& scenario, const Fault& fault) {
-  return fault.kind == FaultKind::server_crash ||
+  return fault.kind == FaultKind::server_crash || fault.kind == FaultKind::zone_crash ||
          (fault.kind == FaultKind::server_pause && get_fault_interval(scenario, fault).get_length() > max_stall_limit);
 }
 

@@ -5,12 +5,13 @@
 #include <array>
 #include <bit>
 
+#include "lab/scenario/scenario.h"
 #include "wire/ip_packet.h"
 
 namespace stackbond::lab {
 
 std::string FabricHost::get_name() const {
-  constexpr std::array names{"server", "gateway", "core", "sites", "management"};
+  constexpr std::array names{"server", "gateway", "core", "sites", "ledger", "management"};
   const char* name = names.at(static_cast<size_t>(role));
   return role <= Role::gateway ? fmt::format("{}-{}", name, index) : name;
 }
@@ -26,6 +27,36 @@ std::vector<size_t> list_ledger_hosts(size_t server_count) {
   std::vector<size_t> hosts(server_count < 5 ? 3 : 5);
   for (size_t member = 0; member < hosts.size(); ++member) hosts[member] = member * server_count / hosts.size();
   return hosts;
+}
+
+std::vector<FabricHost> HostLayout::list_hosts() const {
+  std::vector<FabricHost> hosts = list_fabric_hosts(server_count, gateway_count);
+  if (has_ledger_zone(zone_count)) hosts.push_back(ledger_host);
+  return hosts;
+}
+
+std::vector<FabricHost> HostLayout::list_ledger_members() const {
+  std::vector<FabricHost> members;
+  for (const size_t index : list_ledger_hosts(server_count)) members.push_back(get_server_host(index));
+  if (zone_count == 1) return members;
+  const size_t divided_count = members.size() - (has_ledger_zone(zone_count) ? 1 : 0);
+  members.back() = ledger_host;
+  // A zone's members run on its first servers.
+  for (size_t member = 0, server = 0; member < divided_count; ++member, ++server) {
+    while (find_zone(get_server_host(server)) < get_zone_index(member, divided_count, zone_count)) ++server;
+    members[member] = get_server_host(server);
+  }
+  return members;
+}
+
+std::optional<size_t> HostLayout::find_zone(FabricHost host) const {
+  if (host == ledger_host) return zone_count;
+  if (host.role > FabricHost::Role::gateway) return std::nullopt;
+  return get_zone_index(host.index, host.role == FabricHost::Role::server ? server_count : gateway_count, zone_count);
+}
+
+bool HostLayout::is_between_zones(FabricHost sender, FabricHost receiver) const {
+  return find_zone(sender) && find_zone(receiver) && find_zone(sender) != find_zone(receiver);
 }
 
 IpPrefix get_ipv4_pool(size_t gateway_index, size_t gateway_count) {

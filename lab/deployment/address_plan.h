@@ -4,6 +4,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,7 +31,7 @@ inline constexpr const char* core_ipv6_prefix = "2001:db8:ffff::/48";
 
 // A host on the fabric, 10.0.0.0/16.
 struct FabricHost {
-  enum class Role : uint8_t { server, gateway, core, sites, management };
+  enum class Role : uint8_t { server, gateway, core, sites, ledger, management };
 
   Role role{};
   size_t index = 0;
@@ -47,6 +48,8 @@ struct FabricHost {
 
 inline constexpr FabricHost core_host{FabricHost::Role::core};
 inline constexpr FabricHost sites_host{FabricHost::Role::sites};
+// Has the member of the ledger that runs in a zone of its own.
+inline constexpr FabricHost ledger_host{FabricHost::Role::ledger};
 inline constexpr FabricHost management_host{FabricHost::Role::management};
 constexpr FabricHost get_server_host(size_t index) { return {FabricHost::Role::server, index}; }
 constexpr FabricHost get_gateway_host(size_t index) { return {FabricHost::Role::gateway, index}; }
@@ -56,6 +59,21 @@ std::vector<FabricHost> list_fabric_hosts(size_t server_count, size_t gateway_co
 // Returns the indexes of the servers that host a member of the ledger: 5, or 3 below five servers, evenly spread. With
 // fewer than three servers, an index repeats.
 std::vector<size_t> list_ledger_hosts(size_t server_count);
+
+// The hosts of a deployment, and their zones.
+struct HostLayout {
+  size_t server_count = 0;
+  size_t gateway_count = 0;
+  size_t zone_count = 1;
+
+  // Like list_fabric_hosts(), and with ledger_host if the ledger has a zone of its own.
+  [[nodiscard]] std::vector<FabricHost> list_hosts() const;
+  // Returns the host of each member of the ledger. With one zone, those are the servers of list_ledger_hosts().
+  [[nodiscard]] std::vector<FabricHost> list_ledger_members() const;
+  // Returns nothing for the sites, the core and the management host.
+  [[nodiscard]] std::optional<size_t> find_zone(FabricHost host) const;
+  [[nodiscard]] bool is_between_zones(FabricHost sender, FabricHost receiver) const;
+};
 
 // The gateways divide 100.64.0.0/10 evenly.
 IpPrefix get_ipv4_pool(size_t gateway_index, size_t gateway_count);

@@ -24,7 +24,7 @@ std::string format_member_address(const DeploymentOptions& options, size_t membe
   }
   // Members that share a server use consecutive pairs of ports.
   const size_t server_count = options.servers.count;
-  const IpAddress address = get_server_host(list_ledger_hosts(server_count).at(member_index)).get_address();
+  const IpAddress address = options.get_layout().list_ledger_members().at(member_index).get_address();
   return fmt::format("{}:{}", address.to_string(), base_port + (server_count < 3 ? 2 * member_index : 0));
 }
 
@@ -40,9 +40,11 @@ std::string format_monitoring_table(const DeploymentOptions& options, FabricHost
                      monitoring_token_file_name);
 }
 
-std::string format_common_keys(FabricHost host) {
-  return fmt::format("version = 1\nid = {}\nname = \"{}\"\ngroup_key_file = \"{}\"\n", host.index + 1, host.get_name(),
-                     group_key_file_name);
+std::string format_common_keys(const DeploymentOptions& options, FabricHost host) {
+  const HostLayout layout = options.get_layout();
+  const std::string zone = fmt::format("zone = \"zone-{}\"\n", layout.find_zone(host).value_or(0));
+  return fmt::format("version = 1\nid = {}\nname = \"{}\"\ngroup_key_file = \"{}\"\n{}", host.index + 1,
+                     host.get_name(), group_key_file_name, layout.zone_count > 1 ? zone : "");
 }
 
 std::string format_optional_server_keys(const ServerSettings& settings, size_t server_index) {
@@ -132,7 +134,7 @@ std::vector<std::string> make_etcd_arguments(const DeploymentOptions& options, s
 std::string format_server_config(const DeploymentOptions& options, size_t server_index) {
   const ServerSettings& settings = options.servers;
   const FabricHost host = get_server_host(server_index);
-  return format_common_keys(host) +
+  return format_common_keys(options, host) +
          fmt::format(R"(identity_key_file = "{}"
 published_addresses = ["{}"]
 control_address = "{}"
@@ -153,11 +155,12 @@ fabric_mtu = {}
 
 std::string format_gateway_config(const DeploymentOptions& options, size_t gateway_index) {
   const FabricHost host = get_gateway_host(gateway_index);
-  return fmt::format(
-      "{}host = \"{}\"\nthreads = {}\ntrunk_address = \"{}\"\n{}{}{}\n[core_port]\n{}", format_common_keys(host),
-      host.get_name(), options.servers.gateway_thread_count, get_management_address(options, host).to_string(),
-      options.listed_hosts ? "" : "announce_device = \"sbannounce0\"\n", format_monitoring_table(options, host),
-      format_ledger_table(options), format_core_port_keys(options, gateway_index));
+  return fmt::format("{}host = \"{}\"\nthreads = {}\ntrunk_address = \"{}\"\n{}{}{}\n[core_port]\n{}",
+                     format_common_keys(options, host), host.get_name(), options.servers.gateway_thread_count,
+                     get_management_address(options, host).to_string(),
+                     options.listed_hosts ? "" : "announce_device = \"sbannounce0\"\n",
+                     format_monitoring_table(options, host), format_ledger_table(options),
+                     format_core_port_keys(options, gateway_index));
 }
 
 std::string format_ctl_config(const DeploymentOptions& options, const std::string& network_namespace) {

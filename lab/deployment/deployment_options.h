@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/address.h"
+#include "lab/deployment/address_plan.h"
 #include "lab/scenario/scenario.h"
 
 namespace stackbond::lab {
@@ -37,6 +38,7 @@ struct DeploymentOptions {
   std::optional<ListedHosts> listed_hosts;
 
   [[nodiscard]] size_t get_gateway_count() const { return servers.gateway_count.value_or(default_gateway_count); }
+  [[nodiscard]] HostLayout get_layout() const { return {servers.count, get_gateway_count(), servers.zones.count}; }
 };
 
 }  // namespace stackbond::lab

@@ -26,7 +26,7 @@ IpAddress get_ipv6_address(FabricHost host) { return IpAddress::parse(format_ipv
 }  // namespace
 
 Fabric::Fabric(const DeploymentOptions& options) : options_(options) {
-  const std::vector<FabricHost> hosts = list_fabric_hosts(options.servers.count, options.get_gateway_count());
+  const std::vector<FabricHost> hosts = options.get_layout().list_hosts();
   for (const FabricHost host : hosts) {
     const std::string& prefix = options.namespace_prefix;
     namespaces_[host] = std::make_unique<NetworkNamespace>(prefix.empty() ? "" : prefix + "-" + host.get_name());

@@ -32,6 +32,8 @@ bool is_peer_host(const AppliedFault& applied, FabricHost host) {
       return peers == PartitionPeers::core && fault.is_gateway_fault();
     case FabricHost::Role::sites:
       return (peers == PartitionPeers::sites || peers == PartitionPeers::all) && !fault.is_gateway_fault();
+    case FabricHost::Role::ledger:
+      return peers == PartitionPeers::servers || peers == PartitionPeers::all;
     case FabricHost::Role::management:
       break;
   }
@@ -72,6 +74,28 @@ void add_link_fault(const AppliedFault& applied, std::span<const FabricHost> hos
   effects.filters.push_back({peers, selected, fault.drop_rule});
 }
 
+bool is_peer_of_zone(const Fault& fault, FabricHost host, const HostLayout& layout) {
+  const std::optional<size_t> zone = layout.find_zone(host);
+  if (!zone) return fault.cuts_routers && host != management_host;
+  return fault.peer_zone_indexes.empty() ? *zone != fault.zone_index : contains_index(fault.peer_zone_indexes, *zone);
+}
+
+void add_zone_fault(const Fault& fault, const HostLayout& layout, FaultEffects& effects) {
+  const bool is_crash = fault.kind == FaultKind::zone_crash;
+  const std::vector<FabricHost> hosts = layout.list_hosts();
+  for (const FabricHost host : hosts) {
+    if (layout.find_zone(host) != fault.zone_index) continue;
+    for (const FabricHost peer : hosts) {
+      if (is_crash || is_peer_of_zone(fault, peer, layout))
+        separate_hosts(host, peer, fault.direction, effects.blocked_pairs);
+    }
+    if (!is_crash) continue;
+    if (host == ledger_host) effects.ledger_host_state = RunState::killed;
+    if (host.role == FabricHost::Role::server) effects.server_states[host.index] = RunState::killed;
+    if (host.role == FabricHost::Role::gateway) effects.gateway_states[host.index] = RunState::killed;
+  }
+}
+
 }  // namespace
 
 double compute_loss_probability(std::span<const PacketFilter> filters, FabricHost sender, FabricHost receiver,
@@ -91,9 +115,9 @@ double compute_loss_probability(std::span<const PacketFilter> filters, FabricHos
   return 1 - pass_probability;
 }
 
-FaultEffects combine_fault_effects(std::span<const AppliedFault> faults, size_t server_count, size_t gateway_count) {
-  FaultEffects effects{std::vector<RunState>(server_count), std::vector<RunState>(gateway_count)};
-  const std::vector<FabricHost> hosts = list_fabric_hosts(server_count, gateway_count);
+FaultEffects combine_fault_effects(std::span<const AppliedFault> faults, const HostLayout& layout) {
+  FaultEffects effects{std::vector<RunState>(layout.server_count), std::vector<RunState>(layout.gateway_count)};
+  const std::vector<FabricHost> hosts = layout.list_hosts();
   // The kernel of a crashed host would otherwise announce the crash with TCP resets and ICMP errors.
   const auto crash_host = [&](FabricHost host, RunState& state) {
     state = RunState::killed;
@@ -113,6 +137,7 @@ FaultEffects combine_fault_effects(std::span<const AppliedFault> faults, size_t 
         effects.blocked_pairs.emplace(core_host, get_gateway_host(fault.gateway_index));
       }
     }
+    if (fault.is_zone_fault()) add_zone_fault(fault, layout, effects);
     if (fault.has_peers()) add_link_fault(applied, hosts, effects);
     for (const size_t index : applied.server_indexes) {
       RunState& state = effects.server_states.at(index);
@@ -122,6 +147,13 @@ FaultEffects combine_fault_effects(std::span<const AppliedFault> faults, size_t 
     }
   }
   return effects;
+}
+
+bool is_gateway_affected(const Fault& fault, size_t gateway_index, const HostLayout& layout) {
+  if (!fault.is_zone_fault()) return fault.is_gateway_fault() && fault.gateway_index == gateway_index;
+  // If only the link between two zones fails, either may be the one that stops serving.
+  const size_t zone = get_zone_index(gateway_index, layout.gateway_count, layout.zone_count);
+  return zone == fault.zone_index || contains_index(fault.peer_zone_indexes, zone);
 }
 
 std::vector<FabricHost> list_restarted_hosts(const Fault& fault, size_t server_count, size_t gateway_count) {

@@ -66,6 +66,7 @@ struct FaultEffects {
   // By server index and by gateway index.
   std::vector<RunState> server_states;
   std::vector<RunState> gateway_states;
+  RunState ledger_host_state = RunState::running;
   bool is_ledger_stopped = false;
   HostPairs blocked_pairs;
   std::set<size_t> drained_server_indexes;
@@ -73,6 +74,11 @@ struct FaultEffects {
   // The core has none of these gateways' routes.
   std::set<size_t> unannounced_gateway_indexes;
 
+  // `host` is a server, a gateway or ledger_host.
+  [[nodiscard]] RunState get_state(FabricHost host) const {
+    if (host == ledger_host) return ledger_host_state;
+    return (host.role == FabricHost::Role::server ? server_states : gateway_states).at(host.index);
+  }
   [[nodiscard]] bool is_separated_from_sites(size_t server_index) const {
     const FabricHost server = get_server_host(server_index);
     return blocked_pairs.contains({server, sites_host}) || blocked_pairs.contains({sites_host, server});
@@ -80,7 +86,10 @@ struct FaultEffects {
 };
 
 // Combines the elements of `faults` that have not ended.
-FaultEffects combine_fault_effects(std::span<const AppliedFault> faults, size_t server_count, size_t gateway_count);
+FaultEffects combine_fault_effects(std::span<const AppliedFault> faults, const HostLayout& layout);
+
+// Returns whether `fault` stops the gateway or cuts some of its links, apart from a filter on the whole fabric.
+bool is_gateway_affected(const Fault& fault, size_t gateway_index, const HostLayout& layout);
 
 // Returns the hosts of a rolling_restart in order.
 std::vector<FabricHost> list_restarted_hosts(const Fault& fault, size_t server_count, size_t gateway_count);

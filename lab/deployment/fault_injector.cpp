@@ -105,6 +105,7 @@ void FaultInjector::apply_events(const std::vector<Event>& events) {
     log_fault(faults[*event.ended_index]);
   }
 
+  const HostLayout layout = group_.get_options().get_layout();
   const size_t first_started_index = faults.size();
   std::multimap<TimePoint, Event> end_events;
   std::vector<ServerCandidate> candidates = collect_candidates(events, faults);
@@ -112,14 +113,14 @@ void FaultInjector::apply_events(const std::vector<Event>& events) {
     if (ended_index) continue;
     if (fault.duration) end_events.emplace(origin + fault.start + *fault.duration, Event{fault, origin, faults.size()});
     AppliedFault& started = faults.emplace_back(AppliedFault{.fault = fault, .start_time = read_monotonic_clock()});
-    if (fault.is_server_fault()) started.server_indexes = select_fault_servers(fault, candidates);
-    if (fault.is_server_fault() && started.server_indexes.empty()) throw std::runtime_error("it selects no server");
+    if (fault.is_server_fault()) started.server_indexes = select_fault_servers(fault, candidates, layout.zone_count);
+    if (fault.is_server_fault() && !fault.is_zone_fault() && started.server_indexes.empty())
+      throw std::runtime_error("it selects no server");
     mark_faulted_servers(started, candidates);
     log_fault(started);
   }
 
-  const DeploymentOptions& options = group_.get_options();
-  FaultEffects effects = combine_fault_effects(faults, options.servers.count, options.get_gateway_count());
+  FaultEffects effects = combine_fault_effects(faults, layout);
   filter_.set_filters(group_.get_fabric(), effects.filters);
   group_.apply_fault_effects(effects);
   for (AppliedFault& fault : std::span(faults).subspan(first_started_index)) {
@@ -143,9 +144,12 @@ std::vector<ServerCandidate> FaultInjector::collect_candidates(const std::vector
   selectors.erase(ServerSelector::listed);
   if (selectors.empty()) return candidates;
 
-  for (const size_t index : list_ledger_hosts(candidates.size())) candidates[index].ledger_role = LedgerRole::follower;
+  for (const FabricHost host : group_.get_options().get_layout().list_ledger_members()) {
+    if (host != ledger_host) candidates[host.index].ledger_role = LedgerRole::follower;
+  }
   if (selectors.contains(ServerSelector::ledger_leader) || selectors.contains(ServerSelector::ledger_follower)) {
-    if (const auto index = group_.find_ledger_leader()) candidates[*index].ledger_role = LedgerRole::leader;
+    const FabricHost leader = group_.find_ledger_leader().value_or(ledger_host);
+    if (leader != ledger_host) candidates[leader.index].ledger_role = LedgerRole::leader;
   }
 
   std::map<size_t, std::future<management::Response>> responses;

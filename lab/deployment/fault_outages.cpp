@@ -8,8 +8,9 @@ namespace {
 
 using Hosts = std::vector<FabricHost>;
 
-size_t count_gateways(const Scenario& scenario) {
-  return scenario.servers.gateway_count.value_or(min_default_gateway_count);
+HostLayout get_layout(const Scenario& scenario) {
+  const ServerSettings& settings = scenario.servers;
+  return {settings.count, settings.gateway_count.value_or(min_default_gateway_count), settings.zones.count};
 }
 
 template <typename Predicate>
@@ -22,10 +23,10 @@ Hosts filter_hosts(const Hosts& hosts, Predicate predicate) {
 // What works in one DeploymentState.
 class Availability {
  public:
-  Availability(const Scenario& scenario, std::span<const size_t> ledger_hosts, const DeploymentState& state)
+  Availability(const Scenario& scenario, std::span<const FabricHost> ledger_hosts, const DeploymentState& state)
       : scenario_(scenario), state_(state), has_separate_ledger_(ledger_hosts.empty()) {
     find_serving_members(ledger_hosts);
-    const Hosts daemons = filter_hosts(list_fabric_hosts(scenario.servers.count, count_gateways(scenario)),
+    const Hosts daemons = filter_hosts(get_layout(scenario).list_hosts(),
                                        [](FabricHost host) { return host.role <= FabricHost::Role::gateway; });
     Hosts servers;
     for (const FabricHost host : daemons) {
@@ -67,14 +68,12 @@ class Availability {
 
  private:
   [[nodiscard]] bool is_host_running(FabricHost host) const {
-    const FaultEffects& effects = state_.effects;
-    return (host.role == FabricHost::Role::server ? effects.server_states : effects.gateway_states).at(host.index) ==
-           RunState::running;
+    return state_.effects.get_state(host) == RunState::running;
   }
 
   [[nodiscard]] bool is_link_working(FabricHost first, FabricHost second, TransportProtocol protocol,
                                      uint16_t port) const {
-    const bool is_fabric = second.role <= FabricHost::Role::gateway;
+    const bool is_fabric = second != core_host && second != sites_host;
     const PacketTraits packet{protocol, port, port, is_fabric ? scenario_.servers.fabric_mtu : max_packet_size};
     const auto can_send = [&](FabricHost sender, FabricHost receiver) {
       return !state_.effects.blocked_pairs.contains({sender, receiver}) &&
@@ -84,11 +83,11 @@ class Availability {
   }
 
   // Finds the members that are connected to one which has a majority.
-  void find_serving_members(std::span<const size_t> ledger_hosts) {
+  void find_serving_members(std::span<const FabricHost> ledger_hosts) {
     if (state_.effects.is_ledger_stopped) return;
     Hosts members;
-    for (const size_t index : ledger_hosts) {
-      if (is_host_running(get_server_host(index))) members.push_back(get_server_host(index));
+    for (const FabricHost host : ledger_hosts) {
+      if (is_host_running(host)) members.push_back(host);
     }
     for (const FabricHost leader : members) {
       const Hosts voters = filter_hosts(members, [&](FabricHost member) {
@@ -160,11 +159,13 @@ void record_selection(const Scenario& scenario, const FaultSelection& selection,
   const Interval interval = get_fault_interval(scenario, fault);
   const bool fails_whole_fabric =
       fault.filter_scope == FilterScope::fabric && fault.drop_rule.loss_percent >= 100 * min_failed_loss_probability;
-  for (size_t index = 0; index < count_gateways(scenario); ++index) {
-    if (!fails_whole_fabric && (!fault.is_gateway_fault() || index != fault.gateway_index)) continue;
-    sink.record_event({fault.start, 0,
-                       GatewayFaulted{interval.end, static_cast<GatewayId>(index + 1),
-                                      static_cast<uint8_t>(fault.kind == FaultKind::gateway_crash)}});
+  const bool is_crash = fault.kind == FaultKind::gateway_crash || fault.kind == FaultKind::zone_crash;
+  const HostLayout layout = get_layout(scenario);
+  for (size_t index = 0; index < layout.gateway_count; ++index) {
+    if (!fails_whole_fabric && !is_gateway_affected(fault, index, layout)) continue;
+    sink.record_event(
+        {fault.start, 0,
+         GatewayFaulted{interval.end, static_cast<GatewayId>(index + 1), static_cast<uint8_t>(is_crash)}});
     record_impairment(get_gateway_host(index), interval, sink);
   }
   for (const size_t index : selection.server_indexes) {
@@ -181,7 +182,7 @@ FaultEffects compute_effects(const Scenario& scenario, std::span<const FaultSele
     const Fault& fault = scenario.faults[fault_index];
     if (get_fault_interval(scenario, fault).contains(time)) faults.push_back({fault, server_indexes});
   }
-  return combine_fault_effects(faults, scenario.servers.count, count_gateways(scenario));
+  return combine_fault_effects(faults, get_layout(scenario));
 }
 
 }  // namespace
@@ -195,7 +196,7 @@ void record_impairment(FabricHost host, Interval interval, EventSink& sink) {
 }
 
 void record_deployment_faults(const Scenario& scenario, std::span<const FaultSelection> selections,
-                              std::span<const size_t> ledger_hosts, std::span<const DeploymentState> states,
+                              std::span<const FabricHost> ledger_hosts, std::span<const DeploymentState> states,
                               EventSink& sink) {
   for (const FaultSelection& selection : selections) record_selection(scenario, selection, sink);
   std::map<OutageKind, std::vector<Interval>> outages;
@@ -220,7 +221,7 @@ void record_deployment_faults(const Scenario& scenario, std::span<const FaultSel
 }
 
 void record_deployment_faults(const Scenario& scenario, std::span<const FaultSelection> selections,
-                              std::span<const size_t> ledger_hosts, EventSink& sink) {
+                              std::span<const FabricHost> ledger_hosts, EventSink& sink) {
   std::set<Duration> times;
   for (const FaultSelection& selection : selections) {
     const auto [begin, end] = get_fault_interval(scenario, scenario.faults[selection.fault_index]);

@@ -33,13 +33,13 @@ struct DeploymentState {
 // Records a ServerImpaired or a GatewayImpaired, or nothing for another host.
 void record_impairment(FabricHost host, Interval interval, EventSink& sink);
 
-// Call it once with every fault that the deployment applied, and every state in the order of time. `ledger_hosts` lists
-// the servers with a ledger member, and is empty if the ledger has hosts of its own.
+// Call it once with every fault that the deployment applied, and every state in the order of time. `ledger_hosts` has
+// the host of each ledger member, and is empty if no fault of a host or a link affects the ledger.
 void record_deployment_faults(const Scenario& scenario, std::span<const FaultSelection> selections,
-                              std::span<const size_t> ledger_hosts, std::span<const DeploymentState> states,
+                              std::span<const FabricHost> ledger_hosts, std::span<const DeploymentState> states,
                               EventSink& sink);
 // Derives the states from the scenario's times.
 void record_deployment_faults(const Scenario& scenario, std::span<const FaultSelection> selections,
-                              std::span<const size_t> ledger_hosts, EventSink& sink);
+                              std::span<const FabricHost> ledger_hosts, EventSink& sink);
 
 }  // namespace stackbond::lab

@@ -74,12 +74,12 @@ void StackGroup::write_shared_files() {
 }
 
 void StackGroup::start_ledger() {
-  const std::vector<size_t> hosts = list_ledger_hosts(options_.servers.count);
+  const std::vector<FabricHost> hosts = options_.get_layout().list_ledger_members();
   for (size_t index = 0; index < hosts.size(); ++index) {
     const std::string name = fmt::format("etcd-{}", index);
     ProcessOptions process{
         .arguments = make_etcd_arguments(options_, index, get_descriptor_path(memory_file_system_) / name),
-        .network_namespace = &fabric_.get_namespace(get_server_host(hosts[index])),
+        .network_namespace = &fabric_.get_namespace(hosts[index]),
         .output_path = options_.directory / (name + ".log"),
         .timer_slack = etcd::member_timer_slack};
     run_checked_command({"nft", "-f", "-"}, process.network_namespace, ledger_nftables_rules);
@@ -122,14 +122,11 @@ void StackGroup::wait_until_ready(const std::string& name, const std::function<b
 void StackGroup::apply_fault_effects(const FaultEffects& effects) {
   fabric_.set_blocked_pairs(effects.blocked_pairs);
   core_router_.apply_fault_effects(effects);
-  for (auto& [host, service] : daemons_) {
-    const bool is_server = host.role == FabricHost::Role::server;
-    service.set_run_state((is_server ? effects.server_states : effects.gateway_states).at(host.index));
-  }
-  const std::vector<size_t> hosts = list_ledger_hosts(options_.servers.count);
+  for (auto& [host, service] : daemons_) service.set_run_state(effects.get_state(host));
+  const std::vector<FabricHost> hosts = options_.get_layout().list_ledger_members();
   size_t running_member_count = 0;
   for (size_t index = 0; index < hosts.size(); ++index) {
-    const RunState state = effects.is_ledger_stopped ? RunState::killed : effects.server_states.at(hosts[index]);
+    const RunState state = effects.is_ledger_stopped ? RunState::killed : effects.get_state(hosts[index]);
     ledger_members_[index].set_run_state(state);
     running_member_count += state == RunState::running ? 1 : 0;
   }
@@ -179,7 +176,7 @@ void StackGroup::access_ledger(const std::function<void(LedgerClient&)>& functio
   });
 }
 
-std::optional<size_t> StackGroup::find_ledger_leader() const {
+std::optional<FabricHost> StackGroup::find_ledger_leader() const {
   const std::vector<std::string> endpoints = list_ledger_endpoints(options_);
   std::vector<std::string> arguments{"etcdctl", "endpoint", "status", "--write-out=json", "--command-timeout=1s"};
   for (size_t index = 0; index < endpoints.size(); ++index) {
@@ -188,14 +185,14 @@ std::optional<size_t> StackGroup::find_ledger_leader() const {
   const std::string output = run_checked_command(arguments, &fabric_.get_namespace(management_host));
 
   // A member that was just cut off may still report itself as the leader of an earlier term.
-  std::optional<size_t> leader_host;
+  std::optional<FabricHost> leader_host;
   uint64_t leader_term = 0;
   for (const nlohmann::json& member : nlohmann::json::parse(output)) {
     const nlohmann::json& status = member.at("Status");
     const auto term = status.value("raftTerm", uint64_t{0});
     if (status.value("leader", uint64_t{0}) != status.at("header").at("member_id") || term <= leader_term) continue;
     const auto index = std::ranges::find(endpoints, member.at("Endpoint").get<std::string>()) - endpoints.begin();
-    leader_host = list_ledger_hosts(options_.servers.count).at(static_cast<size_t>(index));
+    leader_host = options_.get_layout().list_ledger_members().at(static_cast<size_t>(index));
     leader_term = term;
   }
   return leader_host;

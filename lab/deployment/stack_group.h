@@ -31,8 +31,8 @@ class StackGroup {
   [[nodiscard]] Service& get_service(FabricHost host) { return daemons_.at(host); }
 
   void access_ledger(const std::function<void(LedgerClient&)>& function) const;
-  // Asks the running members. Returns the index of the leader's server.
-  [[nodiscard]] std::optional<size_t> find_ledger_leader() const;
+  // Asks the running members. Returns the leader's host.
+  [[nodiscard]] std::optional<FabricHost> find_ledger_leader() const;
   [[nodiscard]] const std::deque<Service>& get_ledger_members() const { return ledger_members_; }
 
   [[nodiscard]] std::vector<std::string> list_process_failures() const;

@@ -117,7 +117,7 @@ void Observer::read_servers() {
 
 bool Observer::has_gateway_fault(size_t index) const {
   return std::ranges::any_of(plan_.scenario.faults, [&](const Fault& fault) {
-    return fault.is_gateway_fault() && fault.gateway_index == index;
+    return is_gateway_affected(fault, index, deployment_.get_options().get_layout());
   });
 }
 
@@ -155,7 +155,7 @@ void Observer::record_faults() {
   }
   Scenario scenario = plan_.scenario;
   scenario.servers.gateway_count = deployment_.get_gateway_count();
-  record_deployment_faults(scenario, selections, list_ledger_hosts(plan_.scenario.servers.count), sink_);
+  record_deployment_faults(scenario, selections, deployment_.get_options().get_layout().list_ledger_members(), sink_);
 }
 
 DeploymentMeasurements Observer::get_measurements() const {

@@ -49,7 +49,9 @@ size_t divide_load(double load, double capacity, size_t max_count) {
 
 // The other gateways must carry the load while one is down, and catch up on what they queued for the takeover.
 size_t choose_gateway_count(const Scenario& scenario, double packet_rate, CorePortKind core_port, size_t cpu_count) {
-  const auto stops_gateway = [](const Fault& fault) { return fault.is_gateway_fault() || fault.restarts_gateways; };
+  const auto stops_gateway = [](const Fault& fault) {
+    return fault.is_gateway_fault() || fault.is_zone_fault() || fault.restarts_gateways;
+  };
   const double capacity =
       core_port == CorePortKind::geneve ? packet_rate_per_geneve_gateway : packet_rate_per_ip_gateway;
   const bool loses_gateway = std::ranges::any_of(scenario.faults, stops_gateway);

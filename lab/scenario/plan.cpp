@@ -168,9 +168,16 @@ RunPlan make_run_plan(Scenario scenario) {
   return plan;
 }
 
-std::vector<size_t> select_fault_servers(const Fault& fault, std::span<const ServerCandidate> servers) {
-  if (fault.server_selector == ServerSelector::listed) return fault.server_indexes;
+std::vector<size_t> select_fault_servers(const Fault& fault, std::span<const ServerCandidate> servers,
+                                         size_t zone_count) {
   std::vector<size_t> selected;
+  if (fault.is_zone_fault()) {
+    for (size_t index = 0; index < servers.size(); ++index) {
+      if (get_zone_index(index, servers.size(), zone_count) == fault.zone_index) selected.push_back(index);
+    }
+    return selected;
+  }
+  if (fault.server_selector == ServerSelector::listed) return fault.server_indexes;
   for (size_t index = 0; index < servers.size(); ++index) {
     if (!matches_selector(fault.server_selector, servers[index])) continue;
     if (selected.empty() || servers[index].bundle_count > servers[selected[0]].bundle_count) selected = {index};

@@ -84,6 +84,7 @@ struct ServerCandidate {
 };
 
 // Returns the indexes of the servers that a server fault affects. `servers` is their state when the fault starts.
-std::vector<size_t> select_fault_servers(const Fault& fault, std::span<const ServerCandidate> servers);
+std::vector<size_t> select_fault_servers(const Fault& fault, std::span<const ServerCandidate> servers,
+                                         size_t zone_count);
 
 }  // namespace stackbond::lab

@@ -92,6 +92,13 @@ ServerSettings parse_servers(const ConfigValue& table, double scale) {
   return servers;
 }
 
+ZoneSettings parse_zones(const ConfigValue& table, size_t server_count) {
+  constexpr size_t max_zone_count = 32;
+  return {.count = table.get("count").to_integer<size_t>(1, std::min(server_count, max_zone_count)),
+          .round_trip = parse_optional_duration(table, "round_trip_ms", 1ms, 1000),
+          .loss_percent = parse_optional_number(table, "loss_percent", 0, 50)};
+}
+
 ChannelProfile parse_profile(const std::string& name, const ConfigValue& table) {
   ChannelProfile profile{.name = name,
                          .rate_mbps = {table.get("down_mbps").to_number(smallest_positive),
@@ -254,17 +261,34 @@ void parse_peers(const ConfigValue& table, const Scenario& scenario, Fault& faul
   }
 }
 
+void parse_zone_fault(const ConfigValue& table, size_t zone_count, Fault& fault) {
+  if (zone_count == 1) table.throw_error(fmt::format("{} needs a zones.count of at least 2", get_name(fault.kind)));
+  const size_t max_index = has_ledger_zone(zone_count) ? zone_count : zone_count - 1;
+  fault.zone_index = table.get("zone").to_integer<size_t>(0, max_index);
+  if (fault.kind != FaultKind::zone_partition) return;
+  if (const auto value = table.find("cuts_routers")) fault.cuts_routers = value->to_bool();
+  const auto peers = table.find("peer_zones");
+  if (!peers) return;
+  for (const ConfigValue& element : peers->to_array(1)) {
+    if (fault.peer_zone_indexes.emplace_back(element.to_integer<size_t>(0, max_index)) == fault.zone_index) {
+      element.throw_error(fmt::format("expected another zone than zone={}", fault.zone_index));
+    }
+  }
+}
+
 Fault parse_fault(const ConfigValue& table, const Scenario& scenario, double max_start_seconds) {
   Fault fault{.kind = parse_enumerator<FaultKind>(table.get("kind")),
               .start = parse_duration(table.get("at_s"), 1s, 0, max_start_seconds)};
   if (const auto value = table.find("duration_s")) fault.duration = parse_duration(*value, 1s, smallest_positive);
   if (fault.is_filter_fault()) parse_filter_fault(table, scenario, fault);
-  if (fault.is_server_fault()) {
+  if (fault.is_zone_fault()) {
+    parse_zone_fault(table, scenario.servers.zones.count, fault);
+  } else if (fault.is_server_fault()) {
     fault.server_selector = parse_server_set<ServerSelector>(table.get("servers"), scenario, fault.server_indexes);
   }
   if (fault.kind == FaultKind::rolling_restart) parse_restarted_hosts(table, scenario, fault);
   if (fault.is_site_fault()) parse_site_selection(table, scenario, fault);
-  if (fault.has_peers() || fault.profile_index) {
+  if (fault.has_peers() || fault.profile_index || fault.kind == FaultKind::zone_partition) {
     if (const auto value = table.find("direction")) fault.direction = parse_enumerator<FaultDirection>(*value);
   }
   if (fault.has_peers()) parse_peers(table, scenario, fault);
@@ -279,11 +303,30 @@ Fault parse_fault(const ConfigValue& table, const Scenario& scenario, double max
   return fault;
 }
 
+// Appends `fault` and its repetitions.
+void repeat_fault(const ConfigValue& table, Fault fault, double max_start_seconds, std::vector<Fault>& faults) {
+  faults.push_back(fault);
+  const auto count = parse_optional_count(table, "repeat_count", 1, 1000);
+  if (!count) return;
+  const ConfigValue period_value = table.get("repeat_period_s");
+  const Duration period = parse_duration(period_value, 1s);
+  if (period <= fault.duration.value_or(period)) period_value.throw_error("expected a duration_s below this period");
+  for (size_t index = 1; index < *count; ++index) {
+    fault.start += period;
+    if (to_seconds(fault.start) > max_start_seconds) {
+      table.get("repeat_count")
+          .throw_error(fmt::format("a repetition starts at {} s, after the scenario's duration_s={}",
+                                   to_seconds(fault.start), max_start_seconds));
+    }
+    faults.push_back(fault);
+  }
+}
+
 std::vector<Fault> parse_faults(const ConfigValue& root, const Scenario& scenario, double max_start_seconds) {
   std::vector<Fault> faults;
   if (const auto value = root.find("faults")) {
     for (const ConfigValue& table : value->to_array())
-      faults.push_back(parse_fault(table, scenario, max_start_seconds));
+      repeat_fault(table, parse_fault(table, scenario, max_start_seconds), max_start_seconds, faults);
   }
   std::ranges::stable_sort(faults, {}, &Fault::start);
   return faults;
@@ -321,6 +364,7 @@ Scenario parse_file(const ConfigFile& file, const ScenarioOverrides& overrides) 
     scenario.stall_limit = parse_duration(*value, 1ms, 500, to_milliseconds(max_stall_limit));
   }
   scenario.servers = parse_servers(root.get("servers"), scenario.scale);
+  if (const auto table = root.find("zones")) scenario.servers.zones = parse_zones(*table, scenario.servers.count);
   for (const auto& [name, table] : get_named_tables(root.get("profiles"))) {
     scenario.profiles.push_back(parse_profile(name, table));
   }

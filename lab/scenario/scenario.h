@@ -87,7 +87,7 @@ struct TrafficModel {
 STACKBOND_NAMED_ENUM(FaultKind, server_crash, server_pause, server_partition, channel_stall, channel_blackhole,
                      channel_slowdown, site_power_loss, ledger_stop, gateway_crash, server_drain, rolling_restart,
                      rebalance, gateway_pause, gateway_partition, gateway_route_loss, fabric_loss, fabric_mtu_mismatch,
-                     port_block);
+                     port_block, zone_crash, zone_partition);
 
 // The hosts that a fabric_loss, fabric_mtu_mismatch or port_block selects. `fabric` is every server and gateway.
 STACKBOND_NAMED_ENUM(FilterScope, servers, gateway, fabric);
@@ -150,17 +150,27 @@ struct Fault {
   // rolling_restart, which restarts every server if server_indexes is empty.
   bool restarts_gateways = false;
 
-  [[nodiscard]] bool is_filter_fault() const { return kind >= FaultKind::fabric_loss; }
+  // Zone faults. A zone_partition also has `direction`.
+  size_t zone_index = 0;
+  // Empty: every other zone.
+  std::vector<size_t> peer_zone_indexes;
+  // The zone also loses its links to the sites and to the core.
+  bool cuts_routers = false;
+
+  [[nodiscard]] bool is_zone_fault() const { return kind >= FaultKind::zone_crash; }
+  [[nodiscard]] bool is_filter_fault() const { return kind >= FaultKind::fabric_loss && !is_zone_fault(); }
   [[nodiscard]] bool has_peers() const {
     return kind == FaultKind::server_partition || kind == FaultKind::gateway_partition || is_filter_fault();
   }
+  // True for the faults that select servers, which includes those of a zone.
   [[nodiscard]] bool is_server_fault() const {
     if (is_filter_fault()) return filter_scope == FilterScope::servers;
-    return kind <= FaultKind::server_partition || kind == FaultKind::server_drain;
+    return kind <= FaultKind::server_partition || kind == FaultKind::server_drain || is_zone_fault();
   }
+  // True for the faults that have a gateway_index.
   [[nodiscard]] bool is_gateway_fault() const {
     if (is_filter_fault()) return filter_scope == FilterScope::gateway;
-    return kind == FaultKind::gateway_crash || kind >= FaultKind::gateway_pause;
+    return kind == FaultKind::gateway_crash || (kind >= FaultKind::gateway_pause && !is_zone_fault());
   }
   // True for the faults that the sites and their channels implement. The deployment implements the others.
   [[nodiscard]] bool is_site_fault() const {
@@ -176,6 +186,22 @@ STACKBOND_NAMED_ENUM(Publication, ecmp, dns);
 inline constexpr size_t min_default_gateway_count = 2;
 
 STACKBOND_NAMED_ENUM(CorePortKind, ip, tun, geneve);
+
+// Each zone has a consecutive range of the servers, of the gateways and of the ledger's members.
+struct ZoneSettings {
+  size_t count = 1;
+  // Of the packets between two zones.
+  Duration round_trip{};
+  double loss_percent = 0;
+};
+
+// Returns the zone of the element `index` of `element_count` servers, gateways or members.
+constexpr size_t get_zone_index(size_t index, size_t element_count, size_t zone_count) {
+  return index * zone_count / element_count;
+}
+
+// Neither of two zones may have a majority of the ledger, so one member runs alone in the zone with the index 2.
+constexpr bool has_ledger_zone(size_t zone_count) { return zone_count == 2; }
 
 struct ServerSettings {
   size_t count = 0;
@@ -203,6 +229,7 @@ struct ServerSettings {
   bool has_shared_hosts = false;
   // Shrinks each IPv4 pool to this prefix length.
   uint8_t min_pool_prefix_length = 0;
+  ZoneSettings zones;
 
   [[nodiscard]] size_t get_worker_count() const { return worker_count.value_or(1); }
 };

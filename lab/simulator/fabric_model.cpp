@@ -17,7 +17,7 @@ FabricHost get_fabric_host(const IpAddress& address) {
 }
 
 std::string get_host_name(FabricHost host) {
-  constexpr std::array role_names{"server", "gateway", "core", "sites", "management"};
+  constexpr std::array role_names{"server", "gateway", "core", "sites", "ledger", "management"};
   const char* role_name = role_names.at(static_cast<size_t>(host.role));
   return host.role <= FabricHost::Role::gateway ? fmt::format("{}-{}", role_name, host.index) : role_name;
 }

@@ -16,6 +16,10 @@ bool is_link_failed(Duration max_delay, double loss_probability) {
   return max_delay >= min_failed_delay || loss_probability >= min_failed_loss_probability;
 }
 
+HostLayout get_group_layout(const SimulationPlan& plan, const VirtualGroup& group) {
+  return {group.servers.size(), group.gateways.size(), plan.scenario.servers.zones.count};
+}
+
 }  // namespace
 
 FaultScheduler::FaultScheduler(const SimulationPlan& plan, VirtualGroup& group, TimePoint origin,
@@ -70,7 +74,8 @@ DeploymentState FaultScheduler::get_state() const {
 }
 
 void FaultScheduler::record_faults(std::span<const DeploymentState> states, EventSink& sink) const {
-  record_deployment_faults(plan_.scenario, selections_, group_.infrastructure.ledger.get_host_indexes(), states, sink);
+  record_deployment_faults(plan_.scenario, selections_, get_group_layout(plan_, group_).list_ledger_members(), states,
+                           sink);
   for (const auto& [index, start] : start_times_) {
     const Disturbance& disturbance = plan_.disturbances[index];
     record_disturbance(disturbance, {start, disturbance.start + disturbance.duration}, sink);
@@ -124,7 +129,8 @@ void FaultScheduler::schedule_disturbance(size_t index) {
 void FaultScheduler::start_fault(size_t fault_index) {
   const Fault& fault = plan_.scenario.faults[fault_index];
   const std::vector<size_t> server_indexes =
-      fault.is_server_fault() ? select_fault_servers(fault, collect_candidates()) : std::vector<size_t>{};
+      fault.is_server_fault() ? select_fault_servers(fault, collect_candidates(), plan_.scenario.servers.zones.count)
+                              : std::vector<size_t>{};
   spdlog::info("{} starts on the servers [{}]", get_name(fault.kind), fmt::join(server_indexes, ", "));
   if (fault.duration) {
     events_.schedule_after(*fault.duration, [this, index = applied_faults_.size()] {
@@ -151,7 +157,7 @@ std::vector<ServerCandidate> FaultScheduler::collect_candidates() const {
 }
 
 FaultEffects FaultScheduler::combine_effects() const {
-  FaultEffects effects = combine_fault_effects(applied_faults_, group_.servers.size(), group_.gateways.size());
+  FaultEffects effects = combine_fault_effects(applied_faults_, get_group_layout(plan_, group_));
   for (const size_t index : active_indexes_) {
     const Disturbance& disturbance = plan_.disturbances[index];
     if (disturbance.kind == DisturbanceKind::one_way_partition) {

@@ -35,9 +35,11 @@ STACKBOND_PLAN_FIELDS(TrafficModel, rate_mbps, zipf_exponent, site_cap_percent, 
 STACKBOND_PLAN_FIELDS(DropRule, loss_percent, mtu_bytes, ports, protocol);
 STACKBOND_PLAN_FIELDS(Fault, kind, start, duration, direction, server_selector, server_indexes, peers, peer_indexes,
                       group_index, profile_index, sites_percent, rate_percent, redial_window, gateway_index,
-                      filter_scope, drop_rule, restarts_gateways);
+                      filter_scope, drop_rule, restarts_gateways, zone_index, peer_zone_indexes, cuts_routers);
+STACKBOND_PLAN_FIELDS(ZoneSettings, count, round_trip, loss_percent);
 STACKBOND_PLAN_FIELDS(ServerSettings, count, max_bundles, max_channels, max_buffer_mib, seed_bids, worker_count,
-                      is_direct_return_enabled, publication, fabric_mtu, gateway_count, shard_count, has_shared_hosts);
+                      is_direct_return_enabled, publication, fabric_mtu, gateway_count, shard_count, has_shared_hosts,
+                      zones);
 STACKBOND_PLAN_FIELDS(Scenario, seed, duration, warmup, stall_limit, servers, profiles, groups, traffic, faults);
 STACKBOND_PLAN_FIELDS(Degradation, max_delay, loss_probability, duplication_probability);
 STACKBOND_PLAN_FIELDS(LedgerDegradation, max_delay, lost_response_probability, watch_restart_probability);

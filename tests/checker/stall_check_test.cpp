@@ -87,7 +87,7 @@ class StallCheck : public HistoryTest, private EventSink {
   }
 
   static constexpr ShardId shard{1};
-  std::vector<size_t> ledger_hosts_{0, 1, 2};
+  std::vector<FabricHost> ledger_hosts_ = HostLayout{.server_count = 3}.list_ledger_members();
   Violations other_violations_;
 
  private:
@@ -274,7 +274,7 @@ TEST_F(StallCheck, CountsAGatewayFaultFromWhenAGatewayReachesTheLedger) {
   run_gateway_crash(14s);
   add_fault("server_partition", 10, 3, "servers = [1]\npeers = 'core'");
   EXPECT_EQ(count_violations(), 1);
-  ledger_hosts_ = {1};
+  ledger_hosts_ = {get_server_host(1)};
   EXPECT_EQ(count_violations(), 0);
 }
 

@@ -13,7 +13,7 @@ constexpr FabricHost server_0 = get_server_host(0);
 constexpr FabricHost server_1 = get_server_host(1);
 constexpr FabricHost server_2 = get_server_host(2);
 
-FaultEffects combine_faults(const std::vector<AppliedFault>& faults) { return combine_fault_effects(faults, 3, 1); }
+FaultEffects combine_faults(const std::vector<AppliedFault>& faults) { return combine_fault_effects(faults, {3, 1}); }
 
 TEST(FaultEffectsTest, ServersOfOnePartitionStillReachEachOther) {
   const Fault fault{
@@ -79,6 +79,48 @@ TEST(FaultEffectsTest, OverlappingFaultsEndIndependently) {
   faults[0].end_time = TimePoint{};
   EXPECT_THAT(combine_faults(faults).server_states, ElementsAre(RunState::paused, RunState::paused, RunState::running));
   EXPECT_THAT(combine_faults(faults).blocked_pairs, testing::IsEmpty());
+}
+
+TEST(FaultEffectsTest, ZoneCrashStopsItsServersAndGateways) {
+  const std::vector<AppliedFault> faults{{{.kind = FaultKind::zone_crash, .zone_index = 1}}};
+  const FaultEffects effects = combine_fault_effects(faults, {4, 2, 2});
+  using enum RunState;
+  EXPECT_THAT(effects.server_states, ElementsAre(running, running, killed, killed));
+  EXPECT_THAT(effects.gateway_states, ElementsAre(running, killed));
+  EXPECT_EQ(effects.ledger_host_state, running);
+  EXPECT_TRUE(effects.is_separated_from_sites(2));
+}
+
+TEST(FaultEffectsTest, ZonePartitionCutsOnlyTheSelectedLinks) {
+  const auto list_peers = [](const Fault& fault) {
+    const std::vector<AppliedFault> faults{{fault}};
+    std::set<FabricHost> peers;
+    for (const auto& [sender, receiver] : combine_fault_effects(faults, {2, 2, 2}).blocked_pairs) {
+      if (sender == server_0) peers.insert(receiver);
+    }
+    return peers;
+  };
+  const FabricHost gateway_1 = get_gateway_host(1);
+  EXPECT_THAT(list_peers({.kind = FaultKind::zone_partition}), ElementsAre(server_1, gateway_1, ledger_host));
+  EXPECT_THAT(list_peers({.kind = FaultKind::zone_partition, .peer_zone_indexes = {1}}),
+              ElementsAre(server_1, gateway_1));
+  EXPECT_THAT(list_peers({.kind = FaultKind::zone_partition, .cuts_routers = true}),
+              ElementsAre(server_1, gateway_1, core_host, sites_host, ledger_host));
+}
+
+TEST(AddressPlanTest, NoZoneHasAMajorityOfTheLedger) {
+  for (size_t server_count = 2; server_count <= 40; ++server_count) {
+    for (size_t zone_count = 2; zone_count <= server_count; ++zone_count) {
+      const HostLayout layout{server_count, 2, zone_count};
+      const std::vector<FabricHost> members = layout.list_ledger_members();
+      EXPECT_EQ(std::set(members.begin(), members.end()).size(), list_ledger_hosts(server_count).size());
+      for (const FabricHost member : members) {
+        const auto is_in_zone = [&](FabricHost other) { return !layout.is_between_zones(member, other); };
+        EXPECT_LT(2 * std::ranges::count_if(members, is_in_zone), std::ssize(members));
+        EXPECT_LT(member.index, server_count);
+      }
+    }
+  }
 }
 
 TEST(AddressPlanTest, LedgerMembersAreSpreadEvenly) {

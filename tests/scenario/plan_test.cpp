@@ -99,7 +99,7 @@ TEST(Plan, SelectsServersWithoutAnActiveFault) {
   const std::vector<ServerCandidate> servers{
       {9, true}, {5, false, LedgerRole::follower}, {5, false, LedgerRole::leader}, {2}, {3}};
   const auto select_servers = [&](ServerSelector selector) {
-    return select_fault_servers({.server_selector = selector, .server_indexes = {0, 3}}, servers);
+    return select_fault_servers({.server_selector = selector, .server_indexes = {0, 3}}, servers, 1);
   };
   EXPECT_THAT(select_servers(ServerSelector::most_bundles), ElementsAre(1));
   EXPECT_THAT(select_servers(ServerSelector::ledger_leader), ElementsAre(2));

@@ -71,6 +71,31 @@ TEST(Scenario, ReadsTheScopeAndTheRuleOfFilterFaults) {
   EXPECT_EQ(block.drop_rule, (DropRule{.ports = {4702}, .protocol = TransportProtocol::udp}));
 }
 
+TEST(Scenario, ReadsZonesAndTheirFaults) {
+  const std::string zones = "[zones]\ncount = 2\nround_trip_ms = 30\nloss_percent = 0.1\n[[faults]]\nat_s = 1\n";
+  const Scenario scenario =
+      make_sample_plan({}, zones + "kind = 'zone_partition'\nzone = 1\npeer_zones = [0]").scenario;
+  EXPECT_EQ(scenario.servers.zones.round_trip, 30ms);
+  EXPECT_EQ(scenario.servers.zones.loss_percent, 0.1);
+  EXPECT_THAT(scenario.faults.at(0).peer_zone_indexes, ElementsAre(0));
+  EXPECT_THAT(select_fault_servers(scenario.faults[0], std::vector<ServerCandidate>(3), 2), ElementsAre(2));
+  EXPECT_THAT(get_error({}, zones + "kind = 'zone_crash'\nzone = 3"), HasSubstr("from 0 to 2, got 3"));
+  EXPECT_THAT(get_error({}, zones + "kind = 'zone_partition'\nzone = 1\npeer_zones = [1]"), HasSubstr("another zone"));
+  EXPECT_THAT(get_error({}, "[zones]\ncount = 4"), HasSubstr("zones.count: expected an integer from 1 to 3"));
+  EXPECT_THAT(get_fault_error("kind = 'zone_crash'\nzone = 0"), HasSubstr("zones.count of at least 2"));
+}
+
+TEST(Scenario, RepeatsAFault) {
+  const std::string keys = "kind = 'server_pause'\nservers = [1]\nduration_s = 0.1\nrepeat_count = 3\n";
+  const std::vector<Fault> faults =
+      make_sample_plan({}, "[[faults]]\nat_s = 1\nrepeat_period_s = 0.5\n" + keys).scenario.faults;
+  ASSERT_EQ(faults.size(), 3);
+  EXPECT_EQ(faults[2].start, 2s);
+  EXPECT_EQ(faults[2].duration, 100ms);
+  EXPECT_THAT(get_fault_error(keys + "repeat_period_s = 0.1"), HasSubstr("a duration_s below this period"));
+  EXPECT_THAT(get_fault_error(keys + "repeat_period_s = 15"), HasSubstr("starts at 31 s"));
+}
+
 TEST(Scenario, RejectsFaultsWithoutAnEffectAndARaisedStallLimit) {
   EXPECT_THAT(get_fault_error("kind = 'fabric_mtu_mismatch'\nmtu_bytes = 9000"), HasSubstr("below fabric_mtu=9000"));
   EXPECT_THAT(get_fault_error("kind = 'port_block'\nservers = [0]\ngateway = 0"), HasSubstr("but not both"));
