@@ -156,6 +156,7 @@ Report summarize_histogram(const Histogram& histogram) {
   };
   return {{"count", histogram.get_count()},
           {"p50", convert(histogram.get_percentile(50))},
+          {"p90", convert(histogram.get_percentile(90))},
           {"p99", convert(histogram.get_percentile(99))},
           {"max", convert(histogram.get_max())}};
 }

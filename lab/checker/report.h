@@ -28,7 +28,7 @@ struct DeploymentMeasurements {
 // The caller may add keys. Any string in "invalid_reasons" makes the run invalid, and any in "failures" fails it.
 Report make_report(const RunPlan& plan, const Findings& findings, const DeploymentMeasurements& measurements);
 
-// Returns the keys count, p50, p99 and max, in milliseconds.
+// Returns the keys count, p50, p90, p99 and max, in milliseconds.
 Report summarize_histogram(const Histogram& histogram);
 
 // Returns the verdict on each promise, with examples of each violation, and the main figures.

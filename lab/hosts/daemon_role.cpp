@@ -5,6 +5,7 @@
 #include "lab/deployment/service.h"
 #include "lab/hosts/roles.h"
 #include "lab/hosts/run_follower.h"
+#include "lab/hosts/time_usage.h"
 #include "ledger/etcd/member_tuning.h"
 
 namespace stackbond::lab {
@@ -12,6 +13,7 @@ namespace {
 
 // A fault that kills every process of the host may reach the daemon first.
 constexpr Duration failure_report_delay = 1s;
+constexpr Duration usage_sample_interval = 100ms;
 
 class DaemonFailure : public std::runtime_error {
  public:
@@ -41,10 +43,19 @@ std::vector<std::string> prepare_daemon(const HostRun& run) {
 void measure_daemon(const Scenario& scenario, const Service& service, RunFollower& follower, Json& content) {
   const TimePoint start_time = follower.wait_for_start();
   const bool is_present_throughout = read_monotonic_clock() <= start_time + scenario.warmup;
-  follower.wait_until(scenario.warmup);
+  std::vector<TimeUsage> samples;
+  const auto sample_until = [&](Duration end) {
+    for (Duration time{}; time < end;) {
+      time = read_monotonic_clock() - start_time;
+      samples.push_back(read_time_usage(service.get_process_id(), time));
+      follower.wait_until(std::min(time + usage_sample_interval, end));
+    }
+  };
+  sample_until(scenario.warmup);
   const double earlier_cpu_seconds = service.get_cpu_seconds();
-  follower.wait_until(scenario.duration);
+  sample_until(scenario.duration);
   if (is_present_throughout) content["cpu_seconds"] = service.get_cpu_seconds() - earlier_cpu_seconds;
+  content["time_usage"] = samples;
   follower.wait_for_phase(RunPhase::finished);
   content["peak_memory_bytes"] = service.get_peak_memory_bytes();
 }

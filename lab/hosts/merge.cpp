@@ -7,6 +7,7 @@
 #include "base/config_file.h"
 #include "lab/checker/checker.h"
 #include "lab/checker/history_file.h"
+#include "lab/hosts/phase_report.h"
 #include "lab/hosts/site_recorder.h"
 #include "lab/run/observer.h"
 
@@ -80,6 +81,7 @@ class Merge {
     Report report = make_report(plan_, findings, measurements_);
     add_gateway_figures(gateway_responses_, report);
     add_host_figures(report);
+    add_time_figures(report);
     for (const std::string& failure : failures_) report["failures"].push_back(failure);
     for (const std::string& reason : invalid_reasons_) report["invalid_reasons"].push_back(reason);
     return report;
@@ -228,6 +230,18 @@ class Merge {
       cores.push_back(get_only_record({HostRole::core, index % count_hosts(HostRole::core)}).content.at(index));
     }
     add_generator_figures(shards_, cores, core_packet_counts_, report);
+  }
+
+  void add_time_figures(Report& report) const {
+    PhaseReport phases(plan_, observer_.content.at("ownership").get<OwnershipChanges>());
+    RoleUsage usage;
+    for (const auto& [id, record] : records_) {
+      if (id.role == HostRole::sites) replay_site_record(record.content, plan_, phases);
+      if (!record.content.contains("time_usage")) continue;
+      record.content.at("time_usage").get_to(usage[std::string(get_name(id.role))].emplace_back());
+    }
+    report["time_shares"] = summarize_role_usage(usage, {plan_.scenario.warmup, plan_.scenario.duration});
+    report["phases"] = phases.summarize_phases(selections_, usage);
   }
 
   Records records_;

@@ -10,6 +10,7 @@
 #include "lab/deployment/configuration.h"
 #include "lab/deployment/lab_provisioning.h"
 #include "lab/deployment/shard_watcher.h"
+#include "lab/hosts/ownership_watcher.h"
 #include "lab/hosts/roles.h"
 #include "lab/hosts/run_leader.h"
 #include "lab/workload/workload.h"
@@ -51,6 +52,7 @@ class HostObserver {
     const TimePoint deadline = read_monotonic_clock() + run_.options.startup_timeout;
     provision_sites();
     const ShardWatcher shards(run_.deployment, nullptr);
+    OwnershipWatcher ownership(run_.deployment);
     wait_for_hosts(deadline);
     start_run();
     poll_servers();
@@ -63,6 +65,7 @@ class HostObserver {
       record_shard_record(shard_id, record, time - start_time_, convert_to_unix_time(start_time_), events_);
     }
     leader_.publish_phase(RunPhase::finished);
+    content_["ownership"] = ownership.take_changes(start_time_);
     content_["events"] = events_.encode_events();
     return {.id = run_.options.id, .run_id = leader_.get_run_id(), .content = std::move(content_)};
   }

@@ -147,6 +147,12 @@ TEST_F(MultiHostTest, KeepsThePromisesThroughACrashFromOutside) {
   EXPECT_GT(report["orphan_stall_ms"]["count"], 0);
   EXPECT_GT(report["orphan_stall_ms"]["p50"], 200);
   EXPECT_GT(report["traffic"]["down"]["lost_packets"], 0);
+  ASSERT_EQ(report["phases"].size(), 2);
+  EXPECT_EQ(report["phases"][0]["requests"]["until_commit_ms"]["count"], 12);
+  const Report& recovery = report["phases"][1];
+  EXPECT_EQ(recovery["requests"]["total_ms"]["count"], report["orphan_term_ms"]["count"]);
+  EXPECT_GT(recovery["requests"]["until_eviction_ms"]["p50"], 150);
+  EXPECT_EQ(recovery["time_shares"]["server"]["threads"]["worker"]["per_host"], 1);
 
   // Had server 0 crashed, its bundles would have needed a new owner.
   EXPECT_GT(merge_with_crash(0, crash_s, duration_s)["violations"]["resume_time"], 0);
