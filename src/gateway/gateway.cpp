@@ -48,6 +48,8 @@ class Gateway::Impl {
 
   void set_core_lag(Duration lag) { context_.core_lag = lag; }
 
+  void add_busy_time(Duration duration) { load_meter_.add_busy_time(duration); }
+
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
     set_time(now);
     const auto outgoing = context_.outgoing_streams.find(stream_id);
@@ -90,7 +92,10 @@ class Gateway::Impl {
       if (std::exchange(announcements_[shard_id], announcement) != announcement) has_route_change_ = true;
       if (shard.take_prefix_change()) has_route_change_ = true;
     }
-    return std::min({deadline, context_.witnesses.poll(), context_.forwarder.poll(now)});
+    deadline = std::min({deadline, context_.witnesses.poll(), context_.forwarder.poll(now)});
+    load_meter_.record_poll(now, deadline);
+    context_.load = load_meter_.get_load();
+    return deadline;
   }
 
   void start_shutdown(TimePoint now, Duration timeout) {
@@ -268,6 +273,7 @@ class Gateway::Impl {
   std::function<void(GatewayQuery)> pass_query_;
   StreamAcceptor acceptor_;
   ShardContext context_;
+  ThreadLoadMeter load_meter_;
   // The shards of this thread. None is ever removed.
   std::map<ShardId, Shard> shards_;
   uint64_t directory_version_ = 0;
@@ -297,6 +303,8 @@ void Gateway::handle_core_packets(std::span<const ByteView> packets, ByteView ne
 void Gateway::count_core_drops(const CoreDrops& drops) { impl_->count_core_drops(drops); }
 
 void Gateway::set_core_lag(Duration lag) { impl_->set_core_lag(lag); }
+
+void Gateway::add_busy_time(Duration duration) { impl_->add_busy_time(duration); }
 
 void Gateway::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
   impl_->handle_stream_data(stream_id, data, now);

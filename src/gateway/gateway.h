@@ -98,6 +98,8 @@ class Gateway {
   void count_core_drops(const CoreDrops& drops);
   // `lag` is at least the age of the oldest packet that waits at the core port. A handover and a shutdown wait for it.
   void set_core_lag(Duration lag);
+  // Call it before each poll, with the time since the previous one in which the thread had work.
+  void add_busy_time(Duration duration);
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id);
   void handle_query(GatewayQuery query);

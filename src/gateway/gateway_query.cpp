@@ -16,6 +16,9 @@ void extend_status(const ShardContext& context, const std::map<ShardId, Shard>& 
   if (!context.directory.is_loaded()) status.set_is_ready(false);
   if (!context.store.has_quorum()) status.set_lacks_quorum(true);
   if (context.health.get_working_trunk_count() == 0) status.set_lacks_trunks(true);
+  status.set_busy_share(std::max(status.busy_share(), context.load.busy_share));
+  status.set_late_share(std::max(status.late_share(), context.load.late_share));
+  if (context.load.is_overloaded) status.set_is_overloaded(true);
   if (context.is_draining) status.set_is_draining(true);
   if (!context.is_draining) status.set_is_drained(false);
   for (const auto& [shard_id, shard] : shards) {

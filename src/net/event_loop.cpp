@@ -59,6 +59,10 @@ void EventLoop::remove_descriptor(int descriptor) {
 
 void EventLoop::defer_call(Handler handler) { deferred_calls_.push_back(std::move(handler)); }
 
+Duration EventLoop::take_busy_time(TimePoint now) {
+  return now - std::exchange(busy_sample_time_, now) - std::exchange(idle_time_, {});
+}
+
 void EventLoop::wait_for_batch() {
   if (std::exchange(has_backlog_, false)) return;
   const TimePoint now = read_monotonic_clock();

@@ -39,8 +39,8 @@ class EventLoop {
   [[nodiscard]] bool has_backlog() const { return has_backlog_; }
   // Readable while a descriptor is ready, so that another loop can run this one as a single handler.
   [[nodiscard]] int get_descriptor() const { return epoll_.get(); }
-  // Returns the total time for which run_once() has waited.
-  [[nodiscard]] Duration get_idle_time() const { return idle_time_; }
+  // Returns the time from the previous call until `now` in which run_once() has not waited.
+  Duration take_busy_time(TimePoint now);
 
   // Waits until a descriptor is ready or `deadline` has passed, and calls the handlers. Returns the number of ready
   // descriptors.
@@ -59,6 +59,8 @@ class EventLoop {
   FileDescriptor epoll_;
   IterationPacer pacer_;
   bool has_backlog_ = false;
+  TimePoint busy_sample_time_ = read_monotonic_clock();
+  // Since then.
   Duration idle_time_{};
   // Indexed by descriptor.
   std::vector<std::unique_ptr<Registration>> registrations_;

@@ -21,7 +21,7 @@ void add_silent_bundles(const std::vector<BundleId>& bundle_ids, management::Ser
 void HealthMonitor::handle_worker_status(uint16_t worker_index, WorkerStatus status, TimePoint now) {
   constexpr WorkerCounter counter = WorkerCounter::site_datagrams_received;
   if (status.counters[counter] != workers_.at(worker_index).status.counters[counter]) last_ingress_time_ = now;
-  if (status.is_overloaded()) last_overload_time_ = now;
+  if (status.load.is_overloaded) last_overload_time_ = now;
   workers_.at(worker_index) = {std::move(status), now};
   reachable_shards_.clear();
   for (const ShardId shard_id : workers_[0].status.reachable_shards) {
@@ -61,7 +61,7 @@ double HealthMonitor::get_utilization() const {
   const double worker_buffer_bytes = static_cast<double>(options_.max_buffer_bytes) / options_.worker_count;
   double utilization = 0;
   for (const WorkerState& worker : workers_) {
-    utilization = std::max({utilization, worker.status.cpu_utilization,
+    utilization = std::max({utilization, worker.status.load.busy_share,
                             static_cast<double>(worker.status.buffer_bytes) / worker_buffer_bytes});
   }
   return std::min(utilization, 1.0);
@@ -88,6 +88,8 @@ void HealthMonitor::fill_status(management::ServerStatus& status) const {
   status.set_max_channels(options_.max_channels);
   status.set_channel_count(static_cast<uint32_t>(get_channel_count()));
   for (const WorkerState& worker : workers_) {
+    status.set_late_share(std::max(status.late_share(), worker.status.load.late_share));
+    if (worker.status.load.is_overloaded) status.set_is_overloaded(true);
     status.set_buffer_bytes(status.buffer_bytes() + worker.status.buffer_bytes);
     status.set_peak_buffer_bytes(status.peak_buffer_bytes() + worker.status.peak_buffer_bytes);
     worker.status.counters.add_to_map(*status.mutable_counters());

@@ -119,14 +119,16 @@ class Worker::Impl {
   }
 
   BundleTable& get_bundles() { return bundles_; }
-  void set_cpu_utilization(double utilization) { status_.cpu_utilization = utilization; }
+  void add_busy_time(Duration duration) { load_meter_.add_busy_time(duration); }
 
   TimePoint poll(TimePoint now) {
     handle_forwarded_batch(now);
-    const TimePoint deadline = bundles_.poll(now);
+    const TimePoint bundle_deadline = bundles_.poll(now);
     if (now >= next_status_time_) post_status(now);
     const TimePoint flush_time = transport_.flush(now);
-    return std::min({deadline, flush_time, next_status_time_});
+    const TimePoint deadline = std::min({bundle_deadline, flush_time, next_status_time_});
+    load_meter_.record_poll(now, deadline);
+    return deadline;
   }
 
  private:
@@ -291,6 +293,7 @@ class Worker::Impl {
     // All workers report at the same times, so that the control thread wakes once.
     next_status_time_ = now + status_interval - now.time_since_epoch() % status_interval;
     ingress_.expire_slots(now);
+    status_.load = load_meter_.get_load();
     status_.reachable_shards = bundles_.get_reachable_shards();
     status_.late_shards = bundles_.get_late_shards();
     status_.unleased_shards = bundles_.get_unleased_shards();
@@ -309,7 +312,7 @@ class Worker::Impl {
   void measure_tunnel_loss(TimePoint now) {
     const uint32_t drop_count = environment_.read_tunnel_drop_count();
     const bool has_dropped = std::exchange(tunnel_drop_count_, drop_count) != drop_count;
-    transport_.get_loss_monitor().finish_round(has_dropped || status_.is_overloaded(), now);
+    transport_.get_loss_monitor().finish_round(has_dropped || status_.load.is_overloaded, now);
     status_.has_tunnel_loss = transport_.get_loss_monitor().has_loss();
   }
 
@@ -320,6 +323,7 @@ class Worker::Impl {
   WorkerEnvironment environment_;
   ControlQueue control_queue_;
   WorkerStatus status_;
+  ThreadLoadMeter load_meter_;
   TimePoint next_silence_check_time_ = distant_past;
   PacketPool pool_;
   SiteTransport transport_;
@@ -359,7 +363,7 @@ void Worker::handle_command(WorkerCommand command, TimePoint now) {
   std::visit([&](const auto& value) { impl_->handle_command(value, now); }, command);
 }
 
-void Worker::set_cpu_utilization(double utilization) { impl_->set_cpu_utilization(utilization); }
+void Worker::add_busy_time(Duration duration) { impl_->add_busy_time(duration); }
 
 bool Worker::has_backlog() const { return impl_->get_bundles().has_due_bundles(); }
 

@@ -46,8 +46,8 @@ class Worker {
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id, TimePoint now);
   void handle_command(WorkerCommand command, TimePoint now);
-  // Reports the share of the recent time for which the thread had work, from 0 to 1.
-  void set_cpu_utilization(double utilization);
+  // Call it before each poll, with the time since the previous one in which the thread had work.
+  void add_busy_time(Duration duration);
   // Does a bounded amount of work. has_backlog() tells whether some is left.
   TimePoint poll(TimePoint now);
   [[nodiscard]] bool has_backlog() const;

@@ -11,6 +11,7 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "base/io.h"
+#include "base/thread_load.h"
 #include "crypto/keys.h"
 #include "wire/management.pb.h"
 #include "wire/outage_policy.h"
@@ -102,8 +103,6 @@ STACKBOND_NAMED_ENUM(WorkerCounter, site_datagrams_received, datagrams_forwarded
 
 // Sent periodically. It also proves that the worker makes progress.
 struct WorkerStatus {
-  [[nodiscard]] bool is_overloaded() const { return cpu_utilization >= 0.9; }
-
   std::vector<ShardId> reachable_shards;
   // Their trunks delay packets by over timing::progress_timeout.
   std::vector<ShardId> late_shards;
@@ -113,7 +112,7 @@ struct WorkerStatus {
   bool has_tunnel_loss = false;
   // See max_site_silence. Consecutive statuses share one list. It is null before the first.
   std::shared_ptr<const std::vector<BundleId>> silent_bundle_ids;
-  double cpu_utilization = 0;
+  ThreadLoad load;
   size_t buffer_bytes = 0;
   size_t peak_buffer_bytes = 0;
   size_t channel_count = 0;

@@ -198,7 +198,8 @@ class Transcript {
     if (arguments.has("trunk")) status_.reachable_shards.assign(arguments.get_number("trunk"), only_gateway_id);
     if (arguments.has("unleased")) status_.unleased_shards = {only_gateway_id};
     if (arguments.has("late")) status_.late_shards = {only_gateway_id};
-    if (arguments.has("cpu")) status_.cpu_utilization = arguments.get_number("cpu") / 100.0;
+    if (arguments.has("cpu")) status_.load.busy_share = arguments.get_number("cpu") / 100.0;
+    status_.load.is_overloaded = status_.load.busy_share >= ThreadLoadMeter::min_overload_busy_share;
   }
 
   // Each of these four takes [ingress=N], by default 4, and [overdue].

@@ -125,6 +125,7 @@ TimePoint GatewayThread::poll_and_flush() {
     connections_.core_port.take_drops([this](const CoreDrops& drops) { gateway_.count_core_drops(drops); });
   }
   if (should_end_terms_) gateway_.end_terms(now);
+  gateway_.add_busy_time(loop_.take_busy_time(now));
   const TimePoint deadline = gateway_.poll(now);
   streams_.flush();
   has_progress_.store(true, std::memory_order_relaxed);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/thread_load.h"
 #include "gateway/forwarding/forwarder.h"
 #include "gateway/gateway.h"
 #include "gateway/path/service_health.h"
@@ -26,6 +27,7 @@ struct ShardContext {
   PathMonitor& path = forwarder.get_path_monitor();
   ShardDirectory directory{store, options.gateway_id};
   ServiceHealth health{streams};
+  ThreadLoad load;
   absl::flat_hash_map<StreamId, OutgoingStream*> outgoing_streams;
   WitnessLinks witnesses{*this};
   // How many more notices the shards may handle in this poll.

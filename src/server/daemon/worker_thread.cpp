@@ -142,21 +142,12 @@ void WorkerThread::run(uint16_t worker_index) {
 
 TimePoint WorkerThread::poll_and_flush() {
   const TimePoint now = read_monotonic_clock();
-  measure_cpu_utilization(now);
+  worker_.add_busy_time(loop_.take_busy_time(now));
   const TimePoint deadline = worker_.poll(now);
   trunks_.flush();
   tunnel_endpoint_.flush(now);
   for (WorkerEndpoint& endpoint : site_endpoints_) endpoint.flush(now);
   return std::min({deadline, tcp_channels_.flush(now), events_.flush(now)});
-}
-
-void WorkerThread::measure_cpu_utilization(TimePoint now) {
-  constexpr Duration sample_interval = 250ms;
-  if (now - cpu_sample_time_ < sample_interval) return;
-  // Unlike CPU time, this also shows a thread that shares its CPU and cannot keep up.
-  const Duration idle_time = loop_.get_idle_time() - std::exchange(sampled_idle_time_, loop_.get_idle_time());
-  const Duration elapsed_time = now - std::exchange(cpu_sample_time_, now);
-  worker_.set_cpu_utilization(std::max(0.0, 1 - to_seconds(idle_time) / to_seconds(elapsed_time)));
 }
 
 }  // namespace stackbond

@@ -46,7 +46,6 @@ class WorkerThread final : private DatagramSender {
   void add_descriptors();
   void run(uint16_t worker_index);
   TimePoint poll_and_flush();
-  void measure_cpu_utilization(TimePoint now);
 
   EventLoop loop_;
   UdpReceiver receiver_;
@@ -60,8 +59,6 @@ class WorkerThread final : private DatagramSender {
   MessageQueue<WorkerEvent> events_;
   SystemRandom random_;
   Worker worker_;
-  TimePoint cpu_sample_time_ = read_monotonic_clock();
-  Duration sampled_idle_time_{};
   Notifier stop_notifier_;
   bool is_running_ = true;
   std::thread thread_;
