@@ -28,6 +28,8 @@ inline constexpr std::string_view drained_server_prefix = "/stackbond/v1/group/d
 inline constexpr std::string_view rebalance_key = "/stackbond/v1/group/rebalance";
 // Holds an OutagePolicyRecord once an operator has set one.
 inline constexpr std::string_view outage_policy_key = "/stackbond/v1/group/outage_policy";
+// Followed by a name. Each holds a ProfileRecord.
+inline constexpr std::string_view profile_prefix = "/stackbond/v1/group/profiles/";
 // Holds a LineageRecord once the ledger has been restored.
 inline constexpr std::string_view lineage_key = "/stackbond/v1/group/lineage";
 // Followed by 0, 1, 2 and so on. Each holds a PoolRecord.

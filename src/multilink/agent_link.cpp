@@ -51,6 +51,22 @@ void AgentLink::close_channel(ChannelIndex index, TimePoint now) {
   change_settings(now);
 }
 
+void AgentLink::set_channel_policy(ChannelIndex index, ChannelPolicy policy, TimePoint now) {
+  Channel* const channel = get_channels().find_channel(index);
+  if (channel == nullptr || std::exchange(channel->policy, policy) == policy) return;
+  get_channels().wake_all();
+  get_sender().invalidate_schedule();
+  change_settings(now);
+}
+
+void AgentLink::set_link_options(const LinkOptions& options, TimePoint now) {
+  if (options == get_options()) return;
+  set_options(options);
+  get_channels().wake_all();
+  get_sender().invalidate_schedule();
+  change_settings(now);
+}
+
 void AgentLink::request_probe(ChannelIndex index) {
   Channel* const channel = get_channels().find_channel(index);
   if (!has_term() || channel == nullptr || !channel->is_active()) return;

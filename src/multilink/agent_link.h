@@ -18,6 +18,10 @@ class AgentLink final : public Connection {
   // The link joins an open channel by probing.
   void open_channel(ChannelIndex index, ChannelPolicy policy, TimePoint now);
   void close_channel(ChannelIndex index, TimePoint now);
+  // These two take effect at both ends, and lose no packet. The owner takes `rationed` for `backup`, unless it is told
+  // of it with OwnerLink::set_rationed_channels().
+  void set_channel_policy(ChannelIndex index, ChannelPolicy policy, TimePoint now);
+  void set_link_options(const LinkOptions& options, TimePoint now);
   // Probes the channel in the next poll().
   void request_probe(ChannelIndex index);
   // When a channel first timed out after the owner's latest receipt of a new datagram on any channel, in this term. It
@@ -53,6 +57,7 @@ class AgentLink final : public Connection {
 
   void apply_role_frames(const Frames& frames, TimePoint now) override;
   void write_repeated_frames(OutgoingDatagram& datagram) override;
+  [[nodiscard]] bool has_repeated_frames() const override { return settings_state_ != SettingsState::confirmed; }
   void write_state_items(uint8_t items, ByteWriter& writer) override;
   void mark_changed_state(TimePoint now) override;
   void run_maintenance(TimePoint now) override;

@@ -65,10 +65,16 @@ Connection::Connection(RoleTraits traits, const LinkOptions& options, PacketPool
 void Connection::set_options(const LinkOptions& options) {
   options_ = options;
   sender_.set_options(options);
+  receiver_.get_reassembler().set_gap_timeout(options.gap_timeout);
 }
 
 void Connection::set_rate_limit(uint32_t kilobits_per_second) {
   sender_.get_source().set_rate_limit(kilobits_per_second);
+  request_poll();
+}
+
+void Connection::set_rationed_rate(uint32_t bytes_per_second) {
+  rationed_rate_ = bytes_per_second;
   request_poll();
 }
 
@@ -79,6 +85,8 @@ void Connection::start_term(const TermParameters& parameters, TimePoint now) {
   state_timers_ = {};
   peer_clock_ = {};
   attachments_.start_term(now);
+  documents_.start_term();
+  has_unconfirmed_document_ = is_document_part_due_ = false;
   newest_peer_time_ = next_floor_time_ = distant_past;
   announced_payload_floor_ = 0;
   request_poll();
@@ -141,7 +149,9 @@ ReceiveResult Connection::handle_datagram(const ChannelHeader& header, ByteView 
   apply_role_frames(frames, now);
   if (frames.receipt && apply_receipt(channel, *frames.receipt, frames.flags, now)) paths_.handle_progress(header, now);
   receiver_.apply_frames(channel, number, frames, is_oversized, now - queue_delay, now);
-  return {.is_newest = is_newest, .is_answer = frames.flags.is_answer};
+  return {.is_newest = is_newest,
+          .is_answer = frames.flags.is_answer,
+          .has_new_document = frames.document && documents_.apply_frame(*frames.document)};
 }
 
 std::optional<DropReason> Connection::verify_datagram(const ChannelHeader& header, ByteView datagram) const {
@@ -228,6 +238,7 @@ TimePoint Connection::run_timers_and_send(TimePoint now) {
   // Sending can drop packets and release payloads.
   mark_changed_state(now);
   deadline = std::min(deadline, send_link_control(now));
+  if (is_document_part_due_) send_document_part(now);
   if (get_queued_bytes() > 0 || receiver_.get_reassembler().exceeds_guarantee())
     deadline = std::min(deadline, next_maintenance_time_);
   return std::min(deadline,
@@ -271,6 +282,7 @@ void Connection::mark_changed_state(TimePoint now) {
 
 void Connection::run_maintenance(TimePoint now) {
   next_maintenance_time_ = now + maintenance_interval;
+  is_document_part_due_ = has_unconfirmed_document_;
   sender_.run_maintenance(now - get_last_receive_time() > maintenance_interval, now);
   for (Channel* const channel : channels_.list_used()) {
     if (now - channel->last_send_time < min_dormancy_pause || !channel->is_quiescent(now)) continue;
@@ -331,6 +343,9 @@ TimePoint Connection::send_link_control(TimePoint now) {
 
 void Connection::confirm_state(uint8_t state_items, TimePoint send_time) {
   if (contains_item(state_items, StateItem::attachment)) attachments_.confirm_frame(send_time);
+  if (!contains_item(state_items, StateItem::document)) return;
+  is_document_part_due_ |= documents_.confirm_frame(send_time);
+  has_unconfirmed_document_ = documents_.has_unconfirmed_part();
 }
 
 // A lost TCP segment blocks all later ones for up to a retransmission timeout. With that as its cost, a TCP channel is
@@ -351,6 +366,28 @@ bool Connection::send_attachment(TimePoint now) {
   datagram.request_receipt(ReceiptMode::lazy);
   send_single_datagram(*channel, datagram, now);
   return true;
+}
+
+void Connection::send_document(Bytes document) {
+  STACKBOND_CHECK(document.size() <= max_document_size);
+  documents_.set_document(std::move(document));
+  has_unconfirmed_document_ = is_document_part_due_ = true;
+  request_poll();
+}
+
+// A part leaves no room for the repeated frames. Each maintenance sends an unconfirmed part again.
+void Connection::send_document_part(TimePoint now) {
+  is_document_part_due_ = has_unconfirmed_document_;
+  Channel* const channel = !has_unconfirmed_document_ || has_repeated_frames() ? nullptr : select_control_channel(now);
+  const std::optional<DocumentFrame> frame = channel == nullptr ? std::nullopt : documents_.try_take_frame(now);
+  if (!frame) return;
+  is_document_part_due_ = false;
+  OutgoingDatagram datagram(MtuProber::min_size);
+  write_common_frames(datagram);
+  write_frame(*frame, datagram.writer);
+  datagram.state_items |= get_item_bit(StateItem::document);
+  datagram.request_receipt(ReceiptMode::lazy);
+  send_single_datagram(*channel, datagram, now);
 }
 
 Channel* Connection::select_control_channel(TimePoint now) {
@@ -433,8 +470,9 @@ SettingsFrame Connection::make_settings(const HintsFrame& hints) const {
     const auto rtt = channel->has_inherited_failure()
                          ? 0ms
                          : std::chrono::ceil<std::chrono::milliseconds>(channel->sender.get_rtt());
-    settings.channels[channel->index] = ChannelSettings{
-        static_cast<uint8_t>(channel->policy), static_cast<uint16_t>(rtt.count()), hints.channels[channel->index]};
+    settings.channels[channel->index] =
+        ChannelSettings{static_cast<uint8_t>(std::min(channel->policy, ChannelPolicy::backup)),
+                        static_cast<uint16_t>(rtt.count()), hints.channels[channel->index]};
   }
   return settings;
 }

@@ -5,6 +5,7 @@
 #include "multilink/attachment.h"
 #include "multilink/data_receiver.h"
 #include "multilink/data_sender.h"
+#include "multilink/document_exchange.h"
 #include "multilink/link.h"
 #include "multilink/path_manager.h"
 #include "multilink/peer_clock.h"
@@ -26,9 +27,16 @@ class Connection : protected ReassemblerListener,
 
   // Numbers packets at no more than this rate, so the excess waits in the flow queue. 0 removes the limit.
   void set_rate_limit(uint32_t kilobits_per_second);
+  // While only rationed channels work, the flows that are not real-time share this rate. With 0 they get nothing.
+  void set_rationed_rate(uint32_t bytes_per_second);
   void set_channel_transport(ChannelIndex index, ChannelTransport transport, TimePoint now);
   // Queues an IP packet of 1 to max_packet_size bytes. Before the first term, packets are only queued.
   void enqueue_packet(ByteView packet, TimePoint now);
+  // Sends the peer of the current term up to max_document_size bytes, in place of any earlier document.
+  void send_document(Bytes document);
+  [[nodiscard]] bool has_unconfirmed_document() const { return has_unconfirmed_document_; }
+  // Untrusted. It is empty until ReceiveResult::has_new_document.
+  [[nodiscard]] ByteView get_peer_document() const { return documents_.get_peer_document(); }
 
   // `datagram` is a whole data datagram, and `header` is its parsed header, which matches the current term.
   // No receipt confirms one that `is_oversized`, so the peer lowers its size. Its packets are delivered nonetheless.
@@ -83,6 +91,8 @@ class Connection : protected ReassemblerListener,
   virtual void mark_changed_state(TimePoint now);
   // Runs about once per maintenance_interval.
   virtual void run_maintenance(TimePoint now);
+  // Returns whether write_repeated_frames() writes anything.
+  [[nodiscard]] virtual bool has_repeated_frames() const { return false; }
   // Returns whether a channel that this end hears of for the first time counts as one of the agent's.
   [[nodiscard]] virtual bool is_new_channel_configured() const = 0;
   // Sends the probe, the answer or the null datagram that is due on `channel`.
@@ -92,7 +102,7 @@ class Connection : protected ReassemblerListener,
   void skip_packets(SequenceRange range, LossReason reason) override { listener_.skip_packets(range, reason); }
   void confirm_state(uint8_t state_items, TimePoint send_time) override;
   void repair_state(uint8_t state_items) override {
-    state_timers_.mark_lost(state_items & ~get_item_bit(StateItem::attachment));
+    state_timers_.mark_lost(state_items & ~(get_item_bit(StateItem::attachment) | get_item_bit(StateItem::document)));
   }
 
   void start_term(const TermParameters& parameters, TimePoint now);
@@ -153,6 +163,7 @@ class Connection : protected ReassemblerListener,
     return std::min(receiver_.get_receipt_deadline(), state_timers_.get_deadline());
   }
   Channel* select_control_channel(TimePoint now);
+  void send_document_part(TimePoint now);
   void prefetch_for_poll(int level) const;
   void prefetch_for_link_control() const;
   void prefetch_for_receipt(int level) const;
@@ -160,6 +171,9 @@ class Connection : protected ReassemblerListener,
 
   // Before this time poll() has nothing to do. Inputs lower it.
   TimePoint deadline_ = distant_past;
+  // These two spare each poll a read of `documents_`.
+  bool has_unconfirmed_document_ = false;
+  bool is_document_part_due_ = false;
   StateTimers state_timers_;
   LinkListener& listener_;
   PathManager& paths_;
@@ -179,6 +193,8 @@ class Connection : protected ReassemblerListener,
   LinkOptions options_;
   bool uses_second_control_channel_ = false;
   AttachmentExchange attachments_;
+  DocumentExchange documents_;
+  uint32_t rationed_rate_ = 0;
 };
 
 }  // namespace stackbond

@@ -97,6 +97,8 @@ struct ReceiveResult {
   bool is_newest = false;
   // The datagram answers a probe.
   bool is_answer = false;
+  // The datagram completes a new version of the peer's document.
+  bool has_new_document = false;
 };
 
 }  // namespace stackbond

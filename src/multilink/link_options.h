@@ -6,8 +6,9 @@ namespace stackbond {
 
 enum class QueueDiscipline { fair, fifo };
 
-// A backup channel carries payload only when all others are down, a metered one only when they are saturated.
-enum class ChannelPolicy { normal, metered, backup };
+// A backup channel carries payload only when all others are down, a metered one only when they are saturated. A
+// rationed one is ahead of its data cap. It ranks below backup, and limits transfers to the link's rationed rate.
+enum class ChannelPolicy { normal, metered, backup, rationed };
 
 // What a channel carries if its delay exceeds that of the fastest channel by more than about 60 ms.
 //   late_binding      Payloads that receive their sequence numbers after they have arrived.
@@ -34,6 +35,8 @@ struct LinkOptions {
   // round trip. It is off because it doubles the bytes and datagrams of those flows. Turn it on for calls over lossy
   // unmetered channels (journal/sparse_flow_duplication.md).
   bool duplicates_sparse_flows = false;
+
+  friend bool operator==(const LinkOptions&, const LinkOptions&) = default;
 };
 
 }  // namespace stackbond

@@ -22,6 +22,11 @@ uint64_t raise_total(uint64_t& total, uint64_t reported) {
   return reported > total ? reported - std::exchange(total, reported) : 0;
 }
 
+ChannelPolicy apply_rationing(ChannelPolicy policy, ChannelIndex index, ChannelMask rationed_channels) {
+  if (policy < ChannelPolicy::backup) return policy;
+  return (rationed_channels & get_channel_bit(index)) != 0 ? ChannelPolicy::rationed : ChannelPolicy::backup;
+}
+
 }  // namespace
 
 OwnerLink::OwnerLink(const LinkOptions& options, const TermParameters& parameters, PacketPool& pool,
@@ -34,6 +39,15 @@ OwnerLink::OwnerLink(const LinkOptions& options, const TermParameters& parameter
 
 void OwnerLink::request_probe(ChannelIndex index) {
   path_manager_.add_probe_request(index);
+  request_poll();
+}
+
+void OwnerLink::set_rationed_channels(ChannelMask channels) {
+  if (std::exchange(rationed_channels_, channels) == channels) return;
+  for (const auto& channel : get_channels())
+    channel->policy = apply_rationing(channel->policy, channel->index, channels);
+  get_channels().wake_all();
+  get_sender().invalidate_schedule();
   request_poll();
 }
 
@@ -97,7 +111,7 @@ void OwnerLink::apply_settings(const SettingsFrame& settings, TimePoint now) {
     if (!channel_settings) continue;
     Channel& channel = get_channel(index, now);
     channel.is_configured = true;
-    channel.policy = static_cast<ChannelPolicy>(channel_settings->policy);
+    channel.policy = apply_rationing(static_cast<ChannelPolicy>(channel_settings->policy), index, rationed_channels_);
     // Assumed delays are comparable with measured ones only if they also set the peer's clock.
     channel.sender.assume_path(std::chrono::milliseconds(is_peer_clock_set() ? 0 : channel_settings->rtt_ms),
                                channel_settings->hint);

@@ -29,6 +29,8 @@ class OwnerLink final : public Connection {
   void announce_policies(uint32_t kilobits_per_second, std::optional<OutagePolicy> outage_policy, TimePoint now);
   // The next announce_policies() includes it.
   void set_count_mark(CountMark mark) { count_mark_ = mark; }
+  // Those of `channels` that the agent's settings list as backup are rationed.
+  void set_rationed_channels(ChannelMask channels);
 
   // Limits the downstream packets, and the preloaded ones that are dropped. 0 removes the limit.
   void set_plan_rate(uint32_t kilobits_per_second) {
@@ -120,6 +122,7 @@ class OwnerLink final : public Connection {
   std::optional<SequenceRange> uncertain_range_;
   bool has_receive_position_;
   bool has_unsent_rate_plan_ = false;
+  ChannelMask rationed_channels_ = 0;
   uint32_t announced_rate_kbps_ = 0;
   bool has_expired_data_ = false;
   TimePoint next_expiry_check_time_ = distant_past;

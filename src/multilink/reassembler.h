@@ -44,6 +44,8 @@ class Reassembler {
   void skip_expired_gaps(TimePoint now);
   [[nodiscard]] TimePoint get_deadline() const;
   [[nodiscard]] Duration get_gap_timeout() const { return gap_timeout_; }
+  // Applies to later gaps.
+  void set_gap_timeout(Duration timeout) { gap_timeout_ = timeout; }
   void trim();
   // Starts to load the slot (`level` 0) or the header (1) of the next packet.
   void prefetch_next_packet(int level) const;

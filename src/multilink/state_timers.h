@@ -9,8 +9,8 @@
 namespace stackbond {
 
 // The frames that carry the current value of some state. A lost one is repaired by sending the value again.
-// StateTimers does not time `attachment`.
-enum class StateItem : uint8_t { settings, report, acknowledgement, hints, payload_floor, attachment };
+// StateTimers does not time `attachment` and `document`.
+enum class StateItem : uint8_t { settings, report, acknowledgement, hints, payload_floor, attachment, document };
 
 constexpr uint8_t get_item_bit(StateItem item) { return static_cast<uint8_t>(1U << static_cast<unsigned>(item)); }
 constexpr bool contains_item(uint8_t items, StateItem item) { return (items & get_item_bit(item)) != 0; }

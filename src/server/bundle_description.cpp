@@ -28,7 +28,7 @@ void describe_path(const ChannelPath& path, const ChannelStatus& status, TimePoi
 
 void describe_measurements(const ChannelStatus& status, const ChannelRateMeter::Rates& rates,
                            management::Channel& channel) {
-  channel.set_policy(std::array{"normal", "metered", "backup"}.at(to_underlying(status.policy)));
+  channel.set_policy(std::array{"normal", "metered", "backup", "rationed"}.at(to_underlying(status.policy)));
   channel.set_rtt_ms(to_milliseconds(status.rtt));
   channel.set_rate_bits_per_second(status.rate_bits_per_second);
   channel.set_max_datagram_size(static_cast<uint32_t>(status.max_datagram_size));

@@ -14,7 +14,7 @@ namespace stackbond {
 
 // Why a channel does not work. A value that this build does not know is kept, and counts as a failure.
 STACKBOND_NAMED_ENUM(ChannelFailure, none, no_interface, no_carrier, no_address, no_server_address, socket_error,
-                     no_answer, refused);
+                     no_answer, refused, disabled, over_quota);
 
 // Holds any interface's primary name and any IP address.
 inline constexpr size_t max_uplink_name_size = 39;

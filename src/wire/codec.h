@@ -3,6 +3,7 @@
 // Big-endian encoding of plain structures. A structure lists its fields once, with STACKBOND_FIELDS.
 
 #include <optional>
+#include <string>
 #include <tuple>
 #include <type_traits>
 #include <vector>
@@ -70,7 +71,7 @@ struct SizeCounter {
 
 }  // namespace codec_detail
 
-// A ByteView or a vector has a 16-bit count, an optional an 8-bit flag, and an IP address an 8-bit size.
+// A ByteView, a string or a vector has a 16-bit count, an optional an 8-bit flag, and an IP address an 8-bit size.
 template <typename Writer, typename T>
 void encode_value(Writer& writer, const T& value) {
   if constexpr (std::is_same_v<T, bool>) {
@@ -80,6 +81,9 @@ void encode_value(Writer& writer, const T& value) {
   } else if constexpr (std::is_same_v<T, ByteView> || std::is_same_v<T, Bytes>) {
     writer.write(static_cast<uint16_t>(value.size()));
     writer.write_bytes(value);
+  } else if constexpr (std::is_same_v<T, std::string>) {
+    writer.write(static_cast<uint16_t>(value.size()));
+    writer.write_bytes(view_bytes(value));
   } else if constexpr (std::is_same_v<T, IpAddress>) {
     writer.write(static_cast<uint8_t>(value.get_bytes().size()));
     writer.write_bytes(value.get_bytes());
@@ -109,6 +113,8 @@ void decode_value(ByteReader& reader, T& value) {
   } else if constexpr (std::is_same_v<T, Bytes>) {
     const ByteView bytes = reader.read_bytes(reader.read<uint16_t>());
     value.assign(bytes.begin(), bytes.end());
+  } else if constexpr (std::is_same_v<T, std::string>) {
+    value = to_byte_string(reader.read_bytes(reader.read<uint16_t>()));
   } else if constexpr (std::is_same_v<T, IpAddress>) {
     value = IpAddress::from_bytes(reader.read_bytes(reader.read<uint8_t>()));
   } else if constexpr (codec_detail::Optional<T>) {

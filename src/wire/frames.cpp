@@ -23,8 +23,9 @@ enum class FrameType : uint8_t {
   usage,
 };
 
-// Follows the type of padding, whose other bytes are 0.
+// One of these follows the type of padding, whose other bytes are 0.
 constexpr uint8_t attachment_marker = 1;
+constexpr uint8_t document_marker = 4;
 // These may follow an attachment, in ascending order.
 constexpr uint8_t site_totals_marker = 2;
 constexpr uint8_t agent_version_marker = 16;
@@ -185,8 +186,17 @@ AttachmentFrame read_attachment(ByteReader& reader) {
   return frame;
 }
 
+DocumentFrame read_document(ByteReader& reader) {
+  DocumentFrame frame{read_varint(reader), static_cast<uint16_t>(read_varint(reader, max_document_size))};
+  frame.offset = static_cast<uint16_t>(read_varint(reader, frame.document_size));
+  frame.data = reader.read_bytes(read_varint(reader, frame.document_size - frame.offset));
+  return frame;
+}
+
 void read_padding(ByteReader& reader, Frames& frames) {
-  if (read_marker(reader) == attachment_marker) frames.attachment = read_attachment(reader);
+  const uint8_t marker = read_marker(reader);
+  if (marker == attachment_marker) frames.attachment = read_attachment(reader);
+  if (marker == document_marker) frames.document = read_document(reader);
   reader.read_remaining();
 }
 
@@ -357,6 +367,15 @@ void write_frame(const AttachmentFrame& frame, ByteWriter& writer) {
   writer.write(agent_version_marker);
   write_varint(frame.agent_version.size(), writer);
   writer.write_bytes(frame.agent_version);
+}
+
+void write_frame(const DocumentFrame& frame, ByteWriter& writer) {
+  writer.write(FrameType::padding);
+  writer.write(document_marker);
+  for (const uint64_t value : {frame.version, uint64_t{frame.document_size}, uint64_t{frame.offset}})
+    write_varint(value, writer);
+  write_varint(frame.data.size(), writer);
+  writer.write_bytes(frame.data);
 }
 
 void write_floor_frame(TruncatedNumber floor, ByteWriter& writer) {

@@ -19,6 +19,9 @@ inline constexpr size_t max_undelivered_range_count = 6;
 inline constexpr size_t max_fragment_header_size = 8;
 inline constexpr size_t binding_frame_size = 9;
 inline constexpr size_t max_agent_version_size = 32;
+inline constexpr size_t max_document_size = 6144;
+// Fits a datagram of the smallest size.
+inline constexpr size_t max_document_part_size = 480;
 // The most datagram numbers that one receipt describes for one channel.
 inline constexpr uint32_t max_receipt_span = 16383;
 // A receiver rejects a datagram whose number is this far below the largest one of its channel.
@@ -163,6 +166,15 @@ struct AttachmentFrame {
   ByteView agent_version;
 };
 
+// A part of a document of site_documents.h. It is the last frame of a datagram, and release 0.3.0 takes it for padding.
+struct DocumentFrame {
+  // Rises with each change of the document.
+  uint64_t version = 0;
+  uint16_t document_size = 0;
+  uint16_t offset = 0;
+  ByteView data;
+};
+
 struct Frames {
   DatagramFlags flags;
   std::optional<ReceiptFrame> receipt;
@@ -172,6 +184,7 @@ struct Frames {
   std::optional<HintsFrame> hints;
   std::optional<UsageFrame> usage;
   std::optional<AttachmentFrame> attachment;
+  std::optional<DocumentFrame> document;
   // The sender will not send or repair any lower sequence number.
   std::optional<TruncatedNumber> floor;
   // The sender will not bind any lower payload identifier.
@@ -194,6 +207,7 @@ void write_frame(const SettingsFrame& frame, ByteWriter& writer);
 void write_frame(const HintsFrame& frame, ByteWriter& writer);
 void write_frame(const UsageFrame& frame, ByteWriter& writer);
 void write_frame(const AttachmentFrame& frame, ByteWriter& writer);
+void write_frame(const DocumentFrame& frame, ByteWriter& writer);
 void write_floor_frame(TruncatedNumber floor, ByteWriter& writer);
 void write_payload_floor_frame(TruncatedNumber floor, ByteWriter& writer);
 void write_probe_request_frame(ChannelMask channels, ByteWriter& writer);
