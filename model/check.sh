@@ -13,7 +13,7 @@ cp "$model_directory/${MODEL:-ownership}.pml" model.pml
 spin ${1:+"-D$1"} -a model.pml
 cc -O1 -w -DSAFETY -DNOFAIR -DNOBOUNDCHECK -o pan pan.c
 # -b makes an exceeded depth limit an error.
-./pan -b -n -m10000 -w24 >result.txt || true
+./pan -b -n -m1000000 -w24 >result.txt || true
 grep -E 'assertion violated|errors:|states, stored|elapsed time' result.txt
 
 if [ $# -eq 0 ]; then
