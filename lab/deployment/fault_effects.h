@@ -43,9 +43,11 @@ struct PacketFilter {
   std::set<FabricHost> senders;
   std::set<FabricHost> receivers;
   DropRule rule;
+  // It also applies within a host. Only the simulator sets it.
+  bool covers_loopback = false;
 
   [[nodiscard]] bool covers_pair(FabricHost sender, FabricHost receiver) const {
-    return sender != receiver && senders.contains(sender) && receivers.contains(receiver);
+    return (sender != receiver || covers_loopback) && senders.contains(sender) && receivers.contains(receiver);
   }
   friend bool operator==(const PacketFilter&, const PacketFilter&) = default;
 };

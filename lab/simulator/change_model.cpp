@@ -78,7 +78,7 @@ void ChangeModel::rewrap_session_secrets() {
   });
 }
 
-bool ChangeModel::has_quorum() const { return group_.infrastructure.ledger.get_leader_host_index().has_value(); }
+bool ChangeModel::has_quorum() const { return group_.infrastructure.ledger.get_leader_host().has_value(); }
 
 // `stackbondctl key rewrap` requires an answer from the servers.
 bool ChangeModel::are_servers_responsive() const {

@@ -32,6 +32,11 @@ uint64_t FabricModel::get_traffic_digest() const {
   return digest;
 }
 
+void FabricModel::set_zones(const HostLayout& layout, const ZoneSettings& zones) {
+  layout_ = layout;
+  zones_ = zones;
+}
+
 void FabricModel::set_blocked_pairs(const HostPairs& pairs) {
   is_blocked_.assign(is_blocked_.size(), false);
   for (const auto& [source, destination] : pairs) is_blocked_[get_pair_index(source, destination)] = true;
@@ -45,7 +50,8 @@ bool FabricModel::is_reachable(FabricHost source, FabricHost destination) const 
 double FabricModel::get_loss_probability(FabricHost source, FabricHost destination, const PacketTraits& packet) const {
   if (!is_reachable(source, destination)) return 1;
   return 1 - (1 - compute_loss_probability(filters_, source, destination, packet)) *
-                 (1 - get_degradation(source, destination).loss_probability);
+                 (1 - get_degradation(source, destination).loss_probability) *
+                 (is_between_zones(source, destination) ? 1 - zones_.loss_percent / 100 : 1);
 }
 
 bool FabricModel::draw_loss(FabricHost source, FabricHost destination, const PacketTraits& packet) {
@@ -67,11 +73,10 @@ void FabricModel::send_datagram(FabricHost source, FabricHost destination, const
   const PacketTraits packet{TransportProtocol::udp, path.local.port, path.remote.port,
                             udp_header_size + datagram.size()};
   if (draw_loss(source, destination, packet)) return;
-  const Degradation degradation = get_degradation(source, destination);
-  if (lane.random.draw_uniform() < degradation.duplication_probability) {
-    schedule_arrival(draw_delay(degradation), destination, path, datagram);
+  if (lane.random.draw_uniform() < get_degradation(source, destination).duplication_probability) {
+    schedule_arrival(draw_segment_delay(source, destination), destination, path, datagram);
   }
-  schedule_arrival(draw_delay(degradation), destination, path, std::move(datagram));
+  schedule_arrival(draw_segment_delay(source, destination), destination, path, std::move(datagram));
 }
 
 Degradation FabricModel::get_degradation(FabricHost source, FabricHost destination) const {

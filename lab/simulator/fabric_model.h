@@ -46,6 +46,7 @@ class FabricModel {
 
   [[nodiscard]] HostState& get_host_state(FabricHost host) { return hosts_[get_host_index(host)]; }
   [[nodiscard]] const HostState& get_host_state(FabricHost host) const { return hosts_[get_host_index(host)]; }
+  void set_zones(const HostLayout& layout, const ZoneSettings& zones);
   void set_blocked_pairs(const HostPairs& pairs);
   void set_filters(std::vector<PacketFilter> filters) { filters_ = std::move(filters); }
 
@@ -65,7 +66,11 @@ class FabricModel {
   // True if small TCP segments to and from `port` can pass.
   [[nodiscard]] bool is_port_connected(FabricHost client, FabricHost server, uint16_t port) const;
   Duration draw_segment_delay(FabricHost source, FabricHost destination) {
-    return draw_delay(get_degradation(source, destination));
+    return get_zone_delay(source, destination) + draw_delay(get_degradation(source, destination));
+  }
+  // One way. It is 0 within a zone.
+  [[nodiscard]] Duration get_zone_delay(FabricHost source, FabricHost destination) const {
+    return is_between_zones(source, destination) ? zones_.round_trip / 2 : Duration{};
   }
 
   // Without `select_lane` the receiver runs on the main queue.
@@ -96,6 +101,9 @@ class FabricModel {
   static size_t get_pair_index(FabricHost source, FabricHost destination) {
     return get_host_index(source) * host_count + get_host_index(destination);
   }
+  [[nodiscard]] bool is_between_zones(FabricHost source, FabricHost destination) const {
+    return layout_.zone_count > 1 && layout_.is_between_zones(source, destination);
+  }
   [[nodiscard]] Degradation get_degradation(FabricHost source, FabricHost destination) const;
   Duration draw_delay(const Degradation& degradation);
   void schedule_arrival(Duration delay, FabricHost destination, const DatagramPath& path, Bytes datagram);
@@ -104,6 +112,8 @@ class FabricModel {
   PerLane<LaneState> lanes_;
   std::vector<HostState> hosts_{host_count};
   std::vector<Endpoint> endpoints_{host_count};
+  HostLayout layout_;
+  ZoneSettings zones_;
   std::vector<PacketFilter> filters_;
   // Indexed by get_pair_index().
   std::vector<bool> is_blocked_ = std::vector<bool>(host_count * host_count);

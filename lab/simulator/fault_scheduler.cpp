@@ -16,8 +16,22 @@ bool is_link_failed(Duration max_delay, double loss_probability) {
   return max_delay >= min_failed_delay || loss_probability >= min_failed_loss_probability;
 }
 
-HostLayout get_group_layout(const SimulationPlan& plan, const VirtualGroup& group) {
-  return {group.servers.size(), group.gateways.size(), plan.scenario.servers.zones.count};
+void add_host_filter(const HostFilter& filter, FaultEffects& effects) {
+  const std::set<FabricHost> hosts(filter.hosts.begin(), filter.hosts.end());
+  const std::set<FabricHost> peers(filter.peers.begin(), filter.peers.end());
+  const DropRule rule{.ports = filter.ports};
+  effects.filters.push_back({hosts, peers, rule, /*covers_loopback=*/true});
+  effects.filters.push_back({peers, hosts, rule, /*covers_loopback=*/true});
+}
+
+// A host that lacks the ledger or a peer may be replaced, and so may that peer.
+std::set<FabricHost> list_impaired_hosts(const Disturbance& disturbance) {
+  const HostFilter& filter = disturbance.host_filter;
+  if (disturbance.kind == DisturbanceKind::one_way_partition) return {disturbance.host, disturbance.peer};
+  if (disturbance.kind != DisturbanceKind::host_filter) return {disturbance.host};
+  std::set<FabricHost> hosts(filter.hosts.begin(), filter.hosts.end());
+  if (filter.ports.size() != 1) hosts.insert(filter.peers.begin(), filter.peers.end());
+  return hosts;
 }
 
 }  // namespace
@@ -74,8 +88,7 @@ DeploymentState FaultScheduler::get_state() const {
 }
 
 void FaultScheduler::record_faults(std::span<const DeploymentState> states, EventSink& sink) const {
-  record_deployment_faults(plan_.scenario, selections_, get_group_layout(plan_, group_).list_ledger_members(), states,
-                           sink);
+  record_deployment_faults(plan_.scenario, selections_, group_.layout.list_ledger_members(), states, sink);
   for (const auto& [index, start] : start_times_) {
     const Disturbance& disturbance = plan_.disturbances[index];
     record_disturbance(disturbance, {start, disturbance.start + disturbance.duration}, sink);
@@ -86,8 +99,8 @@ void FaultScheduler::record_disturbance(const Disturbance& disturbance, Interval
   using enum DisturbanceKind;
   const DisturbanceKind kind = disturbance.kind;
   if (kind == route_delay) sink.record_event({interval.begin, 0, RoutesDelayed{interval.end}});
-  if (kind >= ledger_degradation && kind <= route_delay) return;
-  std::set hosts{disturbance.host, kind == one_way_partition ? disturbance.peer : disturbance.host};
+  if (kind >= ledger_degradation && kind <= route_delay && kind != host_filter) return;
+  std::set<FabricHost> hosts = list_impaired_hosts(disturbance);
   if (kind == router_failure) {
     hosts.clear();
     for (const VirtualGateway& gateway : group_.gateways) hosts.insert(gateway.get_host());
@@ -148,8 +161,10 @@ std::vector<ServerCandidate> FaultScheduler::collect_candidates() const {
   std::vector<ServerCandidate> candidates;
   for (const size_t bundle_count : group_.count_bundles()) candidates.push_back({bundle_count});
   const LedgerModel& ledger = group_.infrastructure.ledger;
-  for (const size_t index : ledger.get_host_indexes()) candidates[index].ledger_role = LedgerRole::follower;
-  if (const auto index = ledger.get_leader_host_index()) candidates[*index].ledger_role = LedgerRole::leader;
+  for (const FabricHost host : ledger.get_hosts()) {
+    if (host == ledger_host) continue;
+    candidates[host.index].ledger_role = host == ledger.get_leader_host() ? LedgerRole::leader : LedgerRole::follower;
+  }
   for (const AppliedFault& applied : applied_faults_) {
     for (const size_t index : applied.server_indexes) candidates[index].has_active_fault |= !applied.end_time;
   }
@@ -157,12 +172,13 @@ std::vector<ServerCandidate> FaultScheduler::collect_candidates() const {
 }
 
 FaultEffects FaultScheduler::combine_effects() const {
-  FaultEffects effects = combine_fault_effects(applied_faults_, get_group_layout(plan_, group_));
+  FaultEffects effects = combine_fault_effects(applied_faults_, group_.layout);
   for (const size_t index : active_indexes_) {
     const Disturbance& disturbance = plan_.disturbances[index];
     if (disturbance.kind == DisturbanceKind::one_way_partition) {
       effects.blocked_pairs.emplace(disturbance.host, disturbance.peer);
     }
+    if (disturbance.kind == DisturbanceKind::host_filter) add_host_filter(disturbance.host_filter, effects);
   }
   return effects;
 }
@@ -174,6 +190,7 @@ void FaultScheduler::apply_effects() {
   for (VirtualGateway& gateway : group_.gateways) {
     apply_host_effects(gateway, effects.gateway_states[gateway.get_host().index]);
   }
+  group_.infrastructure.fabric.get_host_state(ledger_host).has_power = effects.ledger_host_state != RunState::killed;
   group_.infrastructure.fabric.set_blocked_pairs(effects.blocked_pairs);
   group_.infrastructure.fabric.set_filters(effects.filters);
   apply_core_effects(effects);
@@ -211,7 +228,7 @@ bool FaultScheduler::apply_drains() {
   bool needs_retry = false;
   const auto set_drained = [&](VirtualProcess& process, const std::string& key, bool is_drained) {
     if (process.is_drained == is_drained) return;
-    needs_retry = !ledger.get_leader_host_index();
+    needs_retry = !ledger.get_leader_host();
     if (needs_retry) return;
     process.is_drained = is_drained;
     has_change = true;

@@ -10,12 +10,12 @@ constexpr Duration election_timeout = 200ms;
 
 }  // namespace
 
-LedgerModel::LedgerModel(EventQueue& events, FabricModel& fabric, std::vector<size_t> host_indexes, uint64_t seed)
+LedgerModel::LedgerModel(EventQueue& events, FabricModel& fabric, std::vector<FabricHost> hosts, uint64_t seed)
     : events_(events),
       fabric_(fabric),
       random_(seed),
-      host_indexes_(std::move(host_indexes)),
-      leader_(random_.draw_index(host_indexes_.size())) {}
+      hosts_(std::move(hosts)),
+      leader_(random_.draw_index(hosts_.size())) {}
 
 void LedgerModel::update_leader() {
   if (has_majority(leader_)) {
@@ -29,16 +29,27 @@ void LedgerModel::update_leader() {
 
 void LedgerModel::elect_leader() {
   is_election_queued_ = false;
-  const size_t first_candidate = random_.draw_index(host_indexes_.size());
-  for (size_t offset = 0; offset < host_indexes_.size() && !has_majority(leader_); ++offset) {
-    const size_t candidate = (first_candidate + offset) % host_indexes_.size();
+  const size_t first_candidate = random_.draw_index(hosts_.size());
+  for (size_t offset = 0; offset < hosts_.size() && !has_majority(leader_); ++offset) {
+    const size_t candidate = (first_candidate + offset) % hosts_.size();
     if (has_majority(candidate)) leader_ = candidate;
   }
   update_leader();
 }
 
-std::optional<size_t> LedgerModel::get_leader_host_index() const {
-  return has_majority(leader_) ? std::optional(host_indexes_[leader_]) : std::nullopt;
+std::optional<FabricHost> LedgerModel::get_leader_host() const {
+  return has_majority(leader_) ? std::optional(hosts_[leader_]) : std::nullopt;
+}
+
+Duration LedgerModel::get_consensus_delay(size_t member) const {
+  std::vector<Duration> delays;
+  for (size_t voter = 0; voter < hosts_.size(); ++voter) {
+    if (is_running(voter) && are_peers_connected(leader_, voter))
+      delays.push_back(fabric_.get_zone_delay(hosts_[leader_], hosts_[voter]));
+  }
+  if (2 * delays.size() <= hosts_.size()) return {};
+  std::ranges::sort(delays);
+  return 2 * (fabric_.get_zone_delay(hosts_[member], hosts_[leader_]) + delays[hosts_.size() / 2]);
 }
 
 bool LedgerModel::can_commit(size_t member) const {
@@ -53,10 +64,10 @@ bool LedgerModel::is_running(size_t member) const { return !is_stopped && fabric
 
 bool LedgerModel::has_majority(size_t member) const {
   size_t vote_count = 0;
-  for (size_t voter = 0; voter < host_indexes_.size(); ++voter) {
+  for (size_t voter = 0; voter < hosts_.size(); ++voter) {
     if (is_running(voter) && are_peers_connected(member, voter)) ++vote_count;
   }
-  return is_running(member) && 2 * vote_count > host_indexes_.size();
+  return is_running(member) && 2 * vote_count > hosts_.size();
 }
 
 TransactionResult LedgerModel::apply_transaction(const Transaction& transaction) {

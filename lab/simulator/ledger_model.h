@@ -29,14 +29,17 @@ class LedgerModel {
   using Observer = std::function<void(const KeyValue&)>;
   using ObserverId = uint64_t;
 
-  LedgerModel(EventQueue& events, FabricModel& fabric, std::vector<size_t> host_indexes, uint64_t seed);
+  LedgerModel(EventQueue& events, FabricModel& fabric, std::vector<FabricHost> hosts, uint64_t seed);
 
   // Call it after any change to the fabric or to is_stopped.
   void update_leader();
-  // Returns the index of the server that hosts the leader.
-  [[nodiscard]] std::optional<size_t> get_leader_host_index() const;
-  [[nodiscard]] const std::vector<size_t>& get_host_indexes() const { return host_indexes_; }
-  [[nodiscard]] FabricHost get_member_host(size_t member) const { return get_server_host(host_indexes_[member]); }
+  // Returns nothing without a quorum.
+  [[nodiscard]] std::optional<FabricHost> get_leader_host() const;
+  [[nodiscard]] const std::vector<FabricHost>& get_hosts() const { return hosts_; }
+  [[nodiscard]] FabricHost get_member_host(size_t member) const { return hosts_[member]; }
+  // Returns what the zones add to a linearizable request at `member`: the round trips to the leader and to its
+  // majority.
+  [[nodiscard]] Duration get_consensus_delay(size_t member) const;
   // True if `member` is the leader or is connected to it.
   [[nodiscard]] bool can_commit(size_t member) const;
 
@@ -66,7 +69,7 @@ class LedgerModel {
   EventQueue& events_;
   FabricModel& fabric_;
   RandomStream random_;
-  std::vector<size_t> host_indexes_;
+  std::vector<FabricHost> hosts_;
   size_t leader_ = 0;
   bool is_election_queued_ = false;
   Revision revision_ = 0;

@@ -21,7 +21,7 @@ ModelledStore::ModelledStore(EventQueue& events, FabricModel& fabric, LedgerMode
       host_(host),
       thread_(thread),
       random_(seed),
-      member_(random_.draw_index(ledger.get_host_indexes().size())) {
+      member_(random_.draw_index(ledger.get_hosts().size())) {
   events_.schedule_after(random_.draw_duration(probe_interval), [this] { probe_quorum(); });
 }
 
@@ -67,6 +67,10 @@ Duration ModelledStore::draw_delay() {
   return min_delay + random_.draw_duration(2 * min_delay + ledger_.degradation.max_delay);
 }
 
+Duration ModelledStore::get_zone_delay(size_t member) const {
+  return fabric_.get_zone_delay(host_, ledger_.get_member_host(member));
+}
+
 bool ModelledStore::is_served() const {
   return fabric_.is_running(host_) &&
          fabric_.is_port_connected(host_, ledger_.get_member_host(member_), ledger_client_port) &&
@@ -74,14 +78,15 @@ bool ModelledStore::is_served() const {
 }
 
 void ModelledStore::leave_member(size_t member) {
-  if (member_ == member) member_ = (member + 1) % ledger_.get_host_indexes().size();
+  if (member_ == member) member_ = (member + 1) % ledger_.get_hosts().size();
 }
 
 void ModelledStore::send_request(Request request) {
   if (!fabric_.is_running(host_) || fabric_.draw_loss(host_, ledger_.get_member_host(member_), ledger_segment)) {
     return retry_request(std::move(request), member_);
   }
-  events_.schedule_after(draw_delay(), [this, member = member_, request = std::move(request)]() mutable {
+  const Duration delay = draw_delay() + get_zone_delay(member_) + ledger_.get_consensus_delay(member_);
+  events_.schedule_after(delay, [this, member = member_, request = std::move(request)]() mutable {
     serve_request(std::move(request), member);
   });
 }
@@ -99,7 +104,7 @@ void ModelledStore::serve_request(Request request, size_t member) {
     return retry_request(std::move(request), member);
   }
   last_success_ = events_.get_time();
-  thread_.post_step(draw_delay(), StepKind::ledger_callback,
+  thread_.post_step(draw_delay() + get_zone_delay(member), StepKind::ledger_callback,
                     [handle_result = std::move(request.handle_result), result = std::move(result)](TimePoint) mutable {
                       handle_result(std::move(result));
                     });
@@ -115,7 +120,11 @@ void ModelledStore::retry_request(Request request, size_t member) {
 
 void ModelledStore::queue_update(WatchId watch_id) {
   if (std::exchange(watches_.at(watch_id).is_update_queued, true)) return;
-  events_.schedule_after(2 * draw_delay(), [this, watch_id] { send_update(watch_id); });
+  // A snapshot follows the creation of its watch.
+  const Duration zone_delay = watches_.at(watch_id).needs_snapshot
+                                  ? 4 * get_zone_delay(member_) + ledger_.get_consensus_delay(member_)
+                                  : get_zone_delay(member_);
+  events_.schedule_after(2 * draw_delay() + zone_delay, [this, watch_id] { send_update(watch_id); });
 }
 
 void ModelledStore::send_update(WatchId watch_id) {

@@ -40,6 +40,8 @@ class ModelledStore final : public Store {
   };
 
   Duration draw_delay();
+  // One way, between this process and `member`.
+  [[nodiscard]] Duration get_zone_delay(size_t member) const;
   [[nodiscard]] bool is_served() const;
   void leave_member(size_t member);
   void send_request(Request request);

@@ -44,8 +44,9 @@ STACKBOND_PLAN_FIELDS(Scenario, seed, duration, warmup, stall_limit, servers, pr
 STACKBOND_PLAN_FIELDS(Degradation, max_delay, loss_probability, duplication_probability);
 STACKBOND_PLAN_FIELDS(LedgerDegradation, max_delay, lost_response_probability, watch_restart_probability);
 STACKBOND_PLAN_FIELDS(CoreScope, router_index, family, gateway_index, direction, bucket_index, bucket_count);
+STACKBOND_PLAN_FIELDS(HostFilter, hosts, peers, ports);
 STACKBOND_PLAN_FIELDS(Disturbance, kind, start, duration, host, peer, thread_index, trigger, degradation,
-                      ledger_degradation, core_scope, route_delay);
+                      ledger_degradation, core_scope, route_delay, host_filter);
 STACKBOND_PLAN_FIELDS(OperatorChange, kind, start, site_index, rate_kbps);
 STACKBOND_PLAN_FIELDS(SimulationPlan, scenario, disturbances, changes, router_count, session_timeout,
                       route_update_interval, max_clock_drift, is_crash_announced, recovery_deadline, is_lossless,
@@ -112,7 +113,8 @@ void decode_value(const PlanJson& json, T& value) {
   } else if constexpr (std::same_as<T, Duration>) {
     value = std::chrono::round<Duration>(json.get<double>() * 1s);
   } else if constexpr (std::same_as<T, FabricHost>) {
-    const std::vector<FabricHost> hosts = list_fabric_hosts(max_server_count, max_gateway_count);
+    const std::vector<FabricHost> hosts =
+        HostLayout{max_server_count, max_gateway_count, /*zone_count=*/2}.list_hosts();
     value = hosts[find_by_name(hosts, json, get_host_name)];
   } else if constexpr (std::is_enum_v<T>) {
     value = static_cast<T>(find_by_name(get_enumerator_names(T{}), json, std::identity()));

@@ -1,6 +1,7 @@
 #include "lab/simulator/random_plan.h"
 
 #include "gateway/gateway.h"
+#include "lab/simulator/random_zone_faults.h"
 
 namespace stackbond::lab {
 namespace {
@@ -66,6 +67,7 @@ class PlanGenerator {
     draw_sites();
     draw_traffic();
     draw_servers();
+    if (family == PlanFamily::zones) return generate_zone_plan();
     const bool has_disturbances = draw_chance(0.5);
     for (size_t count = draw_between(1, family == PlanFamily::core ? 3 : max_fault_count); count > 0; --count) {
       has_disturbances&& draw_chance(0.5) ? draw_disturbance() : draw_fault();
@@ -85,6 +87,24 @@ class PlanGenerator {
   }
 
  private:
+  SimulationPlan generate_zone_plan() {
+    draw_zone_layout(random_, scenario_.servers);
+    while (draw_chance(0.35)) draw_chance(0.3) ? draw_disturbance() : draw_fault();
+    if (draw_chance(0.15)) draw_partial_fault();
+    if (scenario_.servers.has_shared_hosts) share_hosts();
+    do {
+      add_correlated_fault(random_, draw_start(), plan_);
+    } while (draw_chance(0.3));
+    plan_.max_clock_drift = 1e-3;
+    plan_.is_crash_announced = draw_chance(0.3);
+    if (draw_chance(0.15)) draw_maintenance();
+    draw_core(PlanFamily::zones);
+    if (draw_chance(0.15)) draw_core_fault();
+    std::ranges::stable_sort(scenario_.faults, {}, &Fault::start);
+    set_run_end(plan_);
+    return plan_;
+  }
+
   bool draw_chance(double probability) { return random_.draw_uniform() < probability; }
   size_t draw_between(size_t min, size_t max) { return min + random_.draw_index(max - min + 1); }
 

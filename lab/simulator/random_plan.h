@@ -7,7 +7,8 @@ namespace stackbond::lab {
 // faults Overlapping faults and disturbances of servers, gateways, channels and the ledger, which all end.
 // core   Fewer of those, with faults of the routers and of their links.
 // drains Drains of gateways while routers follow late or never. No packet may be lost.
-STACKBOND_NAMED_ENUM(PlanFamily, faults, core, drains);
+// zones  Faults of zones, of pairs of hosts and of the links between hosts, beside a few of the first family.
+STACKBOND_NAMED_ENUM(PlanFamily, faults, core, drains, zones);
 
 // Returns a small group with a few sites.
 SimulationPlan make_random_plan(uint64_t seed, PlanFamily family = PlanFamily::faults);

@@ -9,7 +9,10 @@ namespace {
 
 std::string describe_fault(const Scenario& scenario, const Fault& fault) {
   std::string text(get_name(fault.kind));
-  if (fault.is_server_fault() || fault.kind == FaultKind::rolling_restart) {
+  if (fault.is_zone_fault()) {
+    text += fmt::format(" zone={} peer_zones=[{}] cuts_routers={}", fault.zone_index,
+                        fmt::join(fault.peer_zone_indexes, ","), fault.cuts_routers);
+  } else if (fault.is_server_fault() || fault.kind == FaultKind::rolling_restart) {
     text += fmt::format(" servers={}[{}]", get_name(fault.server_selector), fmt::join(fault.server_indexes, ","));
   }
   if (fault.has_peers()) {
@@ -36,6 +39,12 @@ std::string describe_scope(const CoreScope& scope) {
   return text;
 }
 
+std::string format_host_names(const std::vector<FabricHost>& hosts) {
+  std::vector<std::string> names;
+  std::ranges::transform(hosts, std::back_inserter(names), get_host_name);
+  return fmt::format("[{}]", fmt::join(names, ","));
+}
+
 std::string describe_arguments(const Disturbance& disturbance) {
   const std::string host = get_host_name(disturbance.host);
   switch (disturbance.kind) {
@@ -56,6 +65,10 @@ std::string describe_arguments(const Disturbance& disturbance) {
                          disturbance.ledger_degradation.watch_restart_probability);
     case DisturbanceKind::gateway_drain:
       return get_host_name(disturbance.host);
+    case DisturbanceKind::host_filter:
+      return fmt::format("{} {} ports=[{}]", format_host_names(disturbance.host_filter.hosts),
+                         format_host_names(disturbance.host_filter.peers),
+                         fmt::join(disturbance.host_filter.ports, ","));
     case DisturbanceKind::route_delay:
       return fmt::format("{} delay_ms={:.0f}", describe_scope(disturbance.core_scope),
                          to_milliseconds(disturbance.route_delay));
@@ -101,6 +114,10 @@ std::string describe_plan(const SimulationPlan& plan) {
       servers.max_bundles, servers.max_channels.value_or(ServerOptions().max_channels), get_name(servers.publication),
       servers.is_direct_return_enabled, plan.is_crash_announced, plan.router_count,
       to_milliseconds(plan.session_timeout), scenario.traffic.has_ipv6);
+  if (servers.zones.count > 1) {
+    text += fmt::format("  {} zones with round_trip_ms={:.1f} loss_percent={}\n", servers.zones.count,
+                        to_milliseconds(servers.zones.round_trip), servers.zones.loss_percent);
+  }
   for (const SiteGroup& group : scenario.groups) {
     text += fmt::format("  {} sites with", group.count);
     for (const size_t index : group.profile_indexes) text += " " + scenario.profiles[index].name;

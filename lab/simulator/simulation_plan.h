@@ -24,13 +24,14 @@ namespace stackbond::lab {
 // ledger_degradation The ledger is slow, loses responses and restarts watches.
 // replay             Earlier datagrams between sites and servers are sent again, some from another address.
 // gateway_drain      The operator drains the gateway `host`.
+// host_filter        The packets between two sets of hosts are dropped, on all ports or on some.
 // flow_rehash        The Internet sends each flow to the next router.
 // route_delay        The routers apply each change of their routes late, and catch up at the end.
 // router_failure     The routers are off.
 // core_link_failure  The links between the gateway `host` and the routers are down, which ends their BGP sessions.
 // core_blackhole     Those links drop packets, and the sessions stay up.
 STACKBOND_NAMED_ENUM(DisturbanceKind, process_kill, thread_pause, one_way_partition, fabric_degradation,
-                     ledger_degradation, replay, gateway_drain, flow_rehash, route_delay, router_failure,
+                     ledger_degradation, replay, gateway_drain, host_filter, flow_rehash, route_delay, router_failure,
                      core_link_failure, core_blackhole);
 
 // The routers of a disturbance in the core, and the packets of a core_blackhole.
@@ -55,6 +56,14 @@ struct CoreScope {
   [[nodiscard]] bool covers_family(RouteFamily value) const { return family.value_or(value) == value; }
 };
 
+struct HostFilter {
+  // A host in both sets does not reach its own ports.
+  std::vector<FabricHost> hosts;
+  std::vector<FabricHost> peers;
+  // Empty: all.
+  std::vector<uint16_t> ports;
+};
+
 // A fault that only the simulator can apply.
 struct Disturbance {
   DisturbanceKind kind{};
@@ -70,6 +79,7 @@ struct Disturbance {
   LedgerDegradation ledger_degradation;
   CoreScope core_scope;
   Duration route_delay{};
+  HostFilter host_filter;
 
   [[nodiscard]] bool is_core_fault() const { return kind >= DisturbanceKind::flow_rehash; }
 };

@@ -156,7 +156,7 @@ class StreamEndpoint::Connection : public std::enable_shared_from_this<Connectio
     Socket& socket = sockets[side];
     socket.is_waiting_for_timeout = true;
     socket.later_segment_count = has_window ? socket.selective_acknowledgement_index : SIZE_MAX;
-    retransmit_after(side, socket.timeout, 1);
+    retransmit_after(side, socket.timeout + 2 * network_.fabric.get_zone_delay(socket.host, sockets[1 - side].host), 1);
   }
 
   // A `window` of 1 stands for a timeout.

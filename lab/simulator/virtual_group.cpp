@@ -35,8 +35,8 @@ std::vector<PoolBlock> write_pools(const ServerSettings& settings, LedgerModel& 
 }  // namespace
 
 VirtualGroup::VirtualGroup(const SimulationPlan& plan, CorePort& core_port)
-    : infrastructure(list_ledger_hosts(plan.scenario.servers.count), mix_bits(plan.scenario.seed), plan.lane_count,
-                     plan.thread_count),
+    : layout{plan.scenario.servers.count, get_gateway_count(plan.scenario.servers), plan.scenario.servers.zones.count},
+      infrastructure(layout.list_ledger_members(), mix_bits(plan.scenario.seed), plan.lane_count, plan.thread_count),
       core(plan, infrastructure, gateways, core_port),
       blocks_(write_pools(plan.scenario.servers, infrastructure.ledger)),
       random_(infrastructure.seeds.draw_uint64()),
@@ -47,9 +47,13 @@ VirtualGroup::VirtualGroup(const SimulationPlan& plan, CorePort& core_port)
                         {[this](StreamId stream_id, ByteView data, TimePoint) { handle_query_data(stream_id, data); },
                          [this](StreamId stream_id, TimePoint) { finish_query(stream_id, std::nullopt); }}) {
   const ServerSettings& settings = plan.scenario.servers;
+  infrastructure.fabric.set_zones(layout, settings.zones);
   infrastructure.streams.mtu = settings.fabric_mtu;
   for (size_t index = 0; index < get_gateway_count(settings); ++index) {
-    gateways.emplace_back(infrastructure, index, group_key_, core, plan.max_clock_drift).set_running(true);
+    gateways
+        .emplace_back(infrastructure, index, group_key_, format_zone_name(get_gateway_host(index)), core,
+                      plan.max_clock_drift)
+        .set_running(true);
   }
   for (size_t index = 0; index < settings.count; ++index) {
     servers.emplace_back(infrastructure, index, make_server_options(plan, index), plan.max_clock_drift)
@@ -61,12 +65,17 @@ VirtualGroup::VirtualGroup(const SimulationPlan& plan, CorePort& core_port)
   });
 }
 
+std::string VirtualGroup::format_zone_name(FabricHost host) const {
+  return layout.zone_count > 1 ? fmt::format("zone-{}", layout.find_zone(host).value()) : "";
+}
+
 ServerOptions VirtualGroup::make_server_options(const SimulationPlan& plan, size_t index) const {
   const ServerSettings& settings = plan.scenario.servers;
   const FabricHost host = get_server_host(index);
   ServerOptions options{
       .server_id = static_cast<ServerId>(index + 1),
       .name = get_host_name(host),
+      .zone = format_zone_name(host),
       .group_key = group_key_,
       .identity = identity_,
       .published_addresses = {get_published_address(settings.publication == Publication::dns ? index : 0)},

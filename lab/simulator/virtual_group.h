@@ -39,6 +39,7 @@ class VirtualGroup {
   [[nodiscard]] GroupKeyring& get_keyring() { return group_key_; }
   [[nodiscard]] const Key& get_public_key() const { return identity_.public_key; }
 
+  const HostLayout layout;
   Infrastructure infrastructure;
   std::deque<VirtualServer> servers;
   std::deque<VirtualGateway> gateways;
@@ -52,6 +53,7 @@ class VirtualGroup {
     ResponseHandler handle_response;
   };
 
+  [[nodiscard]] std::string format_zone_name(FabricHost host) const;
   [[nodiscard]] ServerOptions make_server_options(const SimulationPlan& plan, size_t index) const;
   void handle_query_data(StreamId stream_id, ByteView data);
   void finish_query(StreamId stream_id, std::optional<management::Response> response);

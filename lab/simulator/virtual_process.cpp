@@ -25,13 +25,13 @@ HostClock draw_clock(RandomStream& random, double max_drift) {
 
 }  // namespace
 
-Infrastructure::Infrastructure(std::vector<size_t> ledger_host_indexes, uint64_t seed, size_t lane_count,
+Infrastructure::Infrastructure(std::vector<FabricHost> ledger_hosts, uint64_t seed, size_t lane_count,
                                size_t thread_count)
     : seeds(seed),
       events(lane_count, thread_count),
       fabric(events, seeds.draw_uint64()),
       streams{events, fabric, RandomStream(seeds.draw_uint64())},
-      ledger(events, fabric, std::move(ledger_host_indexes), seeds.draw_uint64()) {}
+      ledger(events, fabric, std::move(ledger_hosts), seeds.draw_uint64()) {}
 
 VirtualProcess::VirtualProcess(Infrastructure& infrastructure, FabricHost host, size_t thread_count,
                                double max_clock_drift)
@@ -182,7 +182,7 @@ void VirtualServer::receive_datagram(const DatagramPath& path, Bytes datagram) {
 }
 
 VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, const GroupKeyring& group_key,
-                               CoreUplink& uplink, double max_clock_drift)
+                               std::string zone, CoreUplink& uplink, double max_clock_drift)
     : VirtualProcess(infrastructure, get_gateway_host(index), 1, max_clock_drift),
       options_{static_cast<GatewayId>(index + 1), get_host_name(get_host()), group_key, get_trunk_address(index)},
       events_(infrastructure.events),
@@ -193,6 +193,7 @@ VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, con
                   gateway_->handle_stream_data(stream_id, data, now);
                 },
                 [this](StreamId stream_id, TimePoint) { gateway_->handle_stream_closed(stream_id); }}) {
+  options_.zone = std::move(zone);
   options_.convert_to_unix_ms = [this](TimePoint time) {
     return get_clock().to_virtual_time(time).time_since_epoch() / 1ms;
   };

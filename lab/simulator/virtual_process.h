@@ -16,8 +16,7 @@ namespace stackbond::lab {
 
 // What the processes of one simulation share.
 struct Infrastructure {
-  Infrastructure(std::vector<size_t> ledger_host_indexes, uint64_t seed, size_t lane_count = 0,
-                 size_t thread_count = 1);
+  Infrastructure(std::vector<FabricHost> ledger_hosts, uint64_t seed, size_t lane_count = 0, size_t thread_count = 1);
 
   RandomStream seeds;
   EventQueue events;
@@ -121,8 +120,8 @@ class CoreUplink {
 
 class VirtualGateway final : public VirtualProcess, private CorePort {
  public:
-  VirtualGateway(Infrastructure& infrastructure, size_t index, const GroupKeyring& group_key, CoreUplink& uplink,
-                 double max_clock_drift);
+  VirtualGateway(Infrastructure& infrastructure, size_t index, const GroupKeyring& group_key, std::string zone,
+                 CoreUplink& uplink, double max_clock_drift);
 
   // The queue of a paused gateway overflows.
   void send_core_packet(ByteView packet);

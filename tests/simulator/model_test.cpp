@@ -24,8 +24,8 @@ class ModelTest : public testing::Test {
                              [this](TransactionResult result) { results.push_back(std::move(result)); });
   }
 
-  void cut_power(size_t server_index) {
-    world.fabric.get_host_state(get_server_host(server_index)).has_power = false;
+  void cut_power(FabricHost member_host) {
+    world.fabric.get_host_state(member_host).has_power = false;
     world.ledger.update_leader();
   }
 
@@ -35,7 +35,7 @@ class ModelTest : public testing::Test {
   }
 
   static constexpr FabricHost host = get_server_host(3);
-  Infrastructure world{{0, 1, 2}, 1};
+  Infrastructure world{{get_server_host(0), get_server_host(1), get_server_host(2)}, 1};
   HostClock clock;
   VirtualThread thread{"client", world.events, clock, 1};
   VirtualThread server_thread{"server", world.events, clock, 2};
@@ -62,8 +62,17 @@ TEST_F(ModelTest, CommitAppliesAlthoughItsResponseIsLost) {
   EXPECT_EQ(results[0].current.at(0).value, "value");
 }
 
+TEST_F(ModelTest, CommitBetweenZonesWaitsForAMajorityOfTheMembers) {
+  world.fabric.set_zones({.server_count = 4, .gateway_count = 4, .zone_count = 4}, {.count = 4, .round_trip = 30ms});
+  commit_key("/key");
+  run_for(60ms);
+  EXPECT_EQ(results.size(), 0);
+  run_for(40ms);
+  EXPECT_EQ(results.size(), 1);
+}
+
 TEST_F(ModelTest, CommitsWaitForAnElectionAndStopWithoutAMajority) {
-  cut_power(world.ledger.get_leader_host_index().value());
+  cut_power(world.ledger.get_leader_host().value());
   commit_key("/first");
   run_for(199ms);
   EXPECT_EQ(results.size(), 0);
@@ -71,7 +80,7 @@ TEST_F(ModelTest, CommitsWaitForAnElectionAndStopWithoutAMajority) {
   EXPECT_EQ(results.size(), 1);
   EXPECT_TRUE(store.has_quorum());
 
-  cut_power(world.ledger.get_leader_host_index().value());
+  cut_power(world.ledger.get_leader_host().value());
   commit_key("/second");
   run_for(10s);
   EXPECT_EQ(results.size(), 1);
