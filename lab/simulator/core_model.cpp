@@ -26,6 +26,7 @@ CoreModel::CoreModel(const SimulationPlan& plan, Infrastructure& infrastructure,
                      CorePort& core_port)
     : session_timeout_(plan.session_timeout),
       update_interval_(plan.route_update_interval),
+      extra_delays_(plan.extra_core_delays),
       events_(infrastructure.events),
       fabric_(infrastructure.fabric),
       gateways_(gateways),
@@ -98,7 +99,7 @@ CoreDelivery CoreModel::forward_packet(size_t router_index, ByteView packet) {
   const auto next_hop = find_next_hop(router_index, read_ip_destination(packet).value());
   if (!next_hop) return {};
   const bool has_arrived = !draw_link_loss(*next_hop, FaultDirection::inbound, packet, /*is_probe=*/false);
-  if (has_arrived) gateways_[next_hop->gateway_index].send_core_packet(packet);
+  if (has_arrived) gateways_[next_hop->gateway_index].send_core_packet(packet, find_link_delay(*next_hop));
   return {next_hop->gateway_index, has_arrived};
 }
 
@@ -115,6 +116,10 @@ bool CoreModel::has_link(const RouteTable::NextHop& link) const {
            disturbance.core_scope.covers_router(link.router_index);
   };
   return is_router_running(link.router_index) && std::ranges::none_of(disturbances_, cuts_link);
+}
+
+Duration CoreModel::find_link_delay(const RouteTable::NextHop& link) const {
+  return core_link_delay + (link.gateway_index < extra_delays_.size() ? extra_delays_[link.gateway_index] : 0s);
 }
 
 bool CoreModel::draw_link_loss(const RouteTable::NextHop& link, FaultDirection direction, ByteView packet,

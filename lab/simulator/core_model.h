@@ -75,11 +75,13 @@ class CoreModel final : public CoreUplink {
   CoreDelivery forward_packet(size_t router_index, ByteView packet);
   [[nodiscard]] bool is_router_running(size_t router_index) const;
   [[nodiscard]] bool has_link(const RouteTable::NextHop& link) const;
+  [[nodiscard]] Duration find_link_delay(const RouteTable::NextHop& link) const;
   // `direction` is inbound or outbound, as seen from the gateway.
   bool draw_link_loss(const RouteTable::NextHop& link, FaultDirection direction, ByteView packet, bool is_probe);
 
   Duration session_timeout_;
   Duration update_interval_;
+  std::vector<Duration> extra_delays_;
   EventQueue& events_;
   FabricModel& fabric_;
   std::deque<VirtualGateway>& gateways_;

@@ -62,6 +62,7 @@ std::vector<PlanEdit> list_edits(const SimulationPlan& original) {
                                 [](SimulationPlan& plan) { plan.idle_timeout.reset(); },
                                 [](SimulationPlan& plan) { plan.max_term_datagram_count.reset(); },
                                 [](SimulationPlan& plan) { plan.max_clock_drift = 0; },
+                                [](SimulationPlan& plan) { plan.extra_core_delays.clear(); },
                                 [](SimulationPlan& plan) {
                                   if (std::ranges::none_of(plan.disturbances, &Disturbance::is_core_fault))
                                     plan.router_count = 1;

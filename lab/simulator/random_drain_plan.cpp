@@ -9,8 +9,12 @@ constexpr Duration max_drain_duration = 5s;
 constexpr Duration max_route_delay = 30s;
 // Beyond Gateway::shutdown_timeout. Each restarted gateway waits for it.
 constexpr Duration max_restart_route_delay = 13s;
-// A flow that returns sooner cannot be told from one whose old path is slower.
-constexpr Duration min_route_duration = 100ms;
+constexpr Duration max_extra_core_delay = 25ms;
+// docs/guarantees.md: a flow may use one route for any time if its previous route has lasted long_route_duration and
+// the paths have equal delays. Otherwise it cannot be told from a flow that has left a slower path.
+constexpr Duration shortest_route_duration = 2ms;
+constexpr Duration short_route_duration = 32ms;
+constexpr Duration long_route_duration = 100ms;
 // Longer than any run.
 constexpr Duration forever = 1000s;
 // After the last route change.
@@ -72,22 +76,22 @@ void add_late_drains(RandomStream& random, SimulationPlan& plan) {
   if (!is_frozen) plan.scenario.duration += delay;
   if (random.draw_index(2) == 0)
     plan.disturbances.push_back(draw_route_delay(random, plan, random.draw_log_uniform(10ms, max_route_delay)));
-  // One gateway's late change can undo another's at any time.
-  if (std::ranges::any_of(plan.disturbances,
-                          [](const auto& entry) { return entry.core_scope.gateway_index.has_value(); }))
-    plan.route_update_interval = min_route_duration;
 }
 
 // The flows move between a router that uses the successor and one that still uses the previous holder.
 void add_returning_flows(RandomStream& random, SimulationPlan& plan) {
-  // The flows are steady, because a pause would shorten the time for which one uses a router.
-  plan.scenario.traffic.rate_mbps = {};
+  Duration duration = long_route_duration;
+  const auto draw_route_duration = [&] {
+    const Duration minimum = duration >= long_route_duration ? shortest_route_duration : short_route_duration;
+    return duration = random.draw_log_uniform(plan.extra_core_delays.empty() ? minimum : long_route_duration, 2s);
+  };
   plan.scenario.traffic.interactive_interval = random.draw_log_uniform(2ms, 20ms);
   Duration time = first_drain_time + plan.scenario.stall_limit;
   for (size_t count = 1 + random.draw_index(4); count > 0; --count) {
-    const Duration duration = random.draw_log_uniform(min_route_duration, 2s);
-    plan.disturbances.push_back({.kind = DisturbanceKind::flow_rehash, .start = time, .duration = duration});
-    time += duration + random.draw_log_uniform(min_route_duration, 2s);
+    plan.disturbances.push_back(
+        {.kind = DisturbanceKind::flow_rehash, .start = time, .duration = draw_route_duration()});
+    time += duration;
+    time += draw_route_duration();
   }
   plan.disturbances.push_back(
       {.kind = DisturbanceKind::gateway_drain,
@@ -113,6 +117,12 @@ void add_late_restarts(RandomStream& random, SimulationPlan& plan) {
   plan.scenario.duration = 2 * settling_duration + gateway_count * (2 * delay + settling_duration);
 }
 
+void add_path_skew(RandomStream& random, SimulationPlan& plan) {
+  plan.route_update_interval = long_route_duration;
+  while (plan.extra_core_delays.size() < plan.scenario.servers.gateway_count.value())
+    plan.extra_core_delays.push_back(random.draw_log_uniform(100us, max_extra_core_delay));
+}
+
 }  // namespace
 
 SimulationPlan make_random_drain_plan(uint64_t seed) {
@@ -124,6 +134,7 @@ SimulationPlan make_random_drain_plan(uint64_t seed) {
                       .max_added_delay = 200ms};
   plan.scenario.seed = seed;
   const size_t kind = random.draw_index(6);
+  if (random.draw_index(4) == 0) add_path_skew(random, plan);
   (kind == 0 ? add_returning_flows : kind == 1 ? add_late_restarts : add_late_drains)(random, plan);
   return plan;
 }

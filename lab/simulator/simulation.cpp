@@ -17,6 +17,7 @@ constexpr Duration monitor_interval = 500ms;
 constexpr Duration query_timeout = 50ms;
 constexpr Duration query_check_interval = 100us;
 constexpr size_t max_gateway_query_size = 2000;
+constexpr int max_counter_query_count = 3;
 // In a larger run, the usage is read only at the end.
 constexpr size_t max_monitored_site_count = 100;
 // From a shard's commit until the core has followed it.
@@ -130,7 +131,7 @@ void Simulation::run_until(Duration time) { events_.run_until(origin_ + time); }
 
 Report Simulation::finish() {
   run_until(plan_.scenario.duration + drain_duration);
-  for (size_t index = 0; index < group_.gateways.size(); ++index) read_gateway_counters(index);
+  read_gateway_counters();
   const DeploymentMeasurements measurements = read_server_statuses();
   faults_->record_faults(states_, *this);
 
@@ -223,16 +224,24 @@ void Simulation::record_server_status(size_t server_index, const management::Res
   server_statuses_[{server_index, group_.servers[server_index].get_start_count()}] = response.server();
 }
 
-void Simulation::read_gateway_counters(size_t gateway_index) {
-  std::vector<size_t> site_indexes;
-  const size_t site_count = run_plan_.sites.size();
-  for (size_t index = 0; index < site_count; ++index) {
-    site_indexes.push_back(index);
-    if (site_indexes.size() < max_gateway_query_size && index + 1 < site_count) continue;
-    if (const auto response = query_process(get_gateway_host(gateway_index), site_indexes)) {
-      record_gateway_response(*response, get_elapsed_time(), *this);
+// No gateway answers for a shard during its handover, so this repeats the query, as stackbondctl does.
+void Simulation::read_gateway_counters() {
+  std::set<size_t> unread_indexes;
+  for (size_t index = 0; index < run_plan_.sites.size(); ++index) {
+    if (group_.read_bundle_record(index).epoch() != 0) unread_indexes.insert(index);
+  }
+  for (int count = 0; count < max_counter_query_count && !unread_indexes.empty(); ++count) {
+    if (count > 0) events_.run_until(events_.get_time() + query_timeout);
+    const std::vector site_indexes(unread_indexes.begin(), unread_indexes.end());
+    for (const VirtualGateway& gateway : group_.gateways) {
+      for (size_t offset = 0; offset < site_indexes.size(); offset += max_gateway_query_size) {
+        const size_t size = std::min(max_gateway_query_size, site_indexes.size() - offset);
+        const auto response = query_process(gateway.get_host(), std::span(site_indexes).subspan(offset, size));
+        if (!response) continue;
+        record_gateway_response(*response, get_elapsed_time(), *this);
+        for (const auto& bundle : response->bundle_counters()) unread_indexes.erase(bundle.bundle_id() - 1);
+      }
     }
-    site_indexes.clear();
   }
 }
 

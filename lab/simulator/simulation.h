@@ -49,7 +49,7 @@ class Simulation final : private CorePort, private EventSink {
   void monitor_servers();
   void monitor_usage();
   void record_server_status(size_t server_index, const management::Response& response);
-  void read_gateway_counters(size_t gateway_index);
+  void read_gateway_counters();
   DeploymentMeasurements read_server_statuses();
 
   SimulationPlan plan_;

@@ -107,6 +107,8 @@ struct SimulationPlan {
   Duration session_timeout = 200ms;
   // The routers read the announcements and change their routes at this interval.
   Duration route_update_interval = 10ms;
+  // By gateway index: how much longer than core_link_delay the routers' packets take to it.
+  std::vector<Duration> extra_core_delays;
   // Each host draws a drift between the negative and the positive value.
   double max_clock_drift = 0;
   // A crashing host closes its TCP connections, as after SIGKILL. Otherwise it is silent, as after a power loss.

@@ -200,7 +200,7 @@ VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, con
   streams_.listen_at(options_.trunk_address);
 }
 
-void VirtualGateway::send_core_packet(ByteView packet) {
+void VirtualGateway::send_core_packet(ByteView packet, Duration delay) {
   // The core port reserves ring space for probes.
   if (thread_.is_paused() && queued_count_ >= core_queue_length && !parse_path_probe(packet)) {
     IpAddress address = read_ip_destination(packet).value_or(IpAddress());
@@ -209,9 +209,11 @@ void VirtualGateway::send_core_packet(ByteView packet) {
     return;
   }
   ++queued_count_;
-  thread_.post_step(core_link_delay, StepKind::thread_message,
-                    [this, copy = Bytes(packet.begin(), packet.end())](TimePoint) {
+  const TimePoint arrival_time = get_clock().to_local_time(events_.get_time() + delay);
+  thread_.post_step(delay, StepKind::thread_message,
+                    [this, arrival_time, copy = Bytes(packet.begin(), packet.end())](TimePoint) {
                       --queued_count_;
+                      arrival_time_ = arrival_time;
                       gateway_->handle_core_packet(copy);
                     });
 }

@@ -124,7 +124,7 @@ class VirtualGateway final : public VirtualProcess, private CorePort {
                  CoreUplink& uplink, double max_clock_drift);
 
   // The queue of a paused gateway overflows.
-  void send_core_packet(ByteView packet);
+  void send_core_packet(ByteView packet, Duration delay);
 
   void start_shutdown() override;
   [[nodiscard]] bool is_finished() const override { return gateway_->is_finished(); }
@@ -137,6 +137,9 @@ class VirtualGateway final : public VirtualProcess, private CorePort {
   [[nodiscard]] uint32_t get_router_count() const override { return uplink_.get_router_count(); }
   [[nodiscard]] std::optional<IpAddress> find_link_address(uint32_t router_index, bool is_ipv4) const override {
     return uplink_.get_link_address(get_host().index, router_index, is_ipv4 ? RouteFamily::ipv4 : RouteFamily::ipv6);
+  }
+  [[nodiscard]] std::optional<TimePoint> find_arrival_time(size_t /*packet_index*/) const override {
+    return arrival_time_;
   }
   void add_destination(const IpPrefix& prefix, BundleId bundle_id) override {
     destinations_[prefix.address] = bundle_id;
@@ -152,6 +155,8 @@ class VirtualGateway final : public VirtualProcess, private CorePort {
   GatewayRoutes routes_;
   std::map<IpAddress, BundleId> destinations_;
   size_t queued_count_ = 0;
+  // Of the packet that the gateway is handling.
+  TimePoint arrival_time_;
   std::map<BundleId, uint64_t> dropped_counts_;
 };
 

@@ -99,6 +99,12 @@ class CorePort {
   // Returns the latest interval in which this host's announced routes were missing from its kernel.
   [[nodiscard]] virtual std::optional<RouteLoss> find_route_loss() const { return std::nullopt; }
 
+  // Returns when the packet with `packet_index` in the current batch of downstream packets reached this host. Without a
+  // time, that of the thread's latest poll stands for it.
+  [[nodiscard]] virtual std::optional<TimePoint> find_arrival_time(size_t /*packet_index*/) const {
+    return std::nullopt;
+  }
+
   // Makes the downstream packets for `prefix` arrive at this port. The kernel drops those for any other address of the
   // pools. An addition replaces another bundle's or another port's entry for `prefix`, and a removal leaves it.
   virtual void add_destination(const IpPrefix& /*prefix*/, BundleId /*bundle_id*/) {}

@@ -29,7 +29,7 @@ class SequencerHarness final : public FlowSequencer::Output {
   void advance_to(TimePoint time, std::initializer_list<SourceId> sources) {
     sequencer.set_watermark(SourceId::core_port, time);
     for (const SourceId source : sources) sequencer.set_watermark(source, time);
-    sequencer.poll(time, distant_past);
+    sequencer.poll(time);
   }
 
   PeerMemoryUse memory;
@@ -150,7 +150,7 @@ size_t run_random_route_changes(SequencerHarness& harness, uint64_t seed, bool h
       }
       harness.sequencer.set_watermark(id, now - link_delay);
     }
-    harness.sequencer.poll(now, distant_past);
+    harness.sequencer.poll(now);
   }
   return packet_count;
 }

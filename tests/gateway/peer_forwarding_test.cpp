@@ -141,7 +141,7 @@ TEST_F(PeerForwardingTest, FlowThatReturnsToThePreviousHolderLosesNothing) {
   EXPECT_THAT(count_packets(second), Pair(120, 0));
 }
 
-TEST_F(PeerForwardingTest, StalledSuccessorDropsOnlyThePacketsThatThePreviousHolderHasOvertaken) {
+TEST_F(PeerForwardingTest, StalledSuccessorOrdersItsPacketsByTheirArrivalTimes) {
   drain_first();
   second.is_paused = true;
   send_packets(second, 5, /*flow=*/1);
@@ -150,7 +150,7 @@ TEST_F(PeerForwardingTest, StalledSuccessorDropsOnlyThePacketsThatThePreviousHol
   send_flow(first, 100ms);
   second.is_paused = false;
   group.run_for(300ms);
-  EXPECT_THAT(count_packets(second), Pair(22, 5));
+  EXPECT_THAT(count_packets(second), Pair(27, 0));
 }
 
 TEST_F(PeerForwardingTest, StandbyForwardsToAHolderThatRemains) {

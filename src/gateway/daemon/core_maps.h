@@ -85,6 +85,8 @@ struct ring_record {
   __u16 segment_size : 13;
   // Above 0: the value that the packet's ECN field must get.
   __u16 ecn : 2;
+  // CLOCK_MONOTONIC.
+  __u64 arrival_time_ns;
 };
 
 // NOLINTEND(modernize-avoid-c-arrays, readability-identifier-naming)

@@ -161,6 +161,7 @@ static __always_inline int admit_packets(__u64* next_time, __u64 duration, __u64
   return 1;
 }
 
+// `bits` are the fields before the arrival time.
 union record_word {
   struct ring_record fields;
   __u64 bits;
@@ -171,9 +172,10 @@ __noinline int copy_to_ring(struct __sk_buff* packet, __u32 ring_index, __u32 of
   void* ring = find_element(&rings, ring_index);
   if (!ring) return 0;
   const __u64 size = (union record_word){.bits = record_bits}.fields.size;
-  __u64* record = reserve_packet_record(ring, sizeof *record, packet, offset, size);
+  __u64* record = reserve_packet_record(ring, sizeof(struct ring_record), packet, offset, size);
   if (!record) return 0;
-  *record = record_bits;
+  record[0] = record_bits;
+  record[1] = bpf_ktime_get_ns();
   bpf_ringbuf_submit(record, 0);
   return 1;
 }

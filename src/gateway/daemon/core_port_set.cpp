@@ -209,6 +209,7 @@ class CorePortSet::Port final : public CoreInterface {
       if (!input_.empty()) handle_batch(input_, std::exchange(next_bytes, {}));
       count += input_.size();
       input_.clear();
+      arrival_times_ns_.clear();
       buffer_used_size_ = 0;
     };
     const auto read_ring = [&](RingReader& ring) {
@@ -228,6 +229,10 @@ class CorePortSet::Port final : public CoreInterface {
     if (!is_filter_bypassed()) return read_ring(probe_ring_) || read_ring(ring_);
     discard_probes();
     return read_ring(ring_);
+  }
+
+  [[nodiscard]] std::optional<TimePoint> find_arrival_time(size_t packet_index) const override {
+    return state_.programs.decode_kernel_time(arrival_times_ns_[packet_index]);
   }
 
   void set_overloaded(bool is_overloaded) override {
@@ -286,8 +291,11 @@ class CorePortSet::Port final : public CoreInterface {
   template <typename Flusher>
   void append_input(const ring_record& record, ByteView bytes, const Flusher& flush_input) {
     const OffloadedPacket packet(bytes, record.segment_size, record.ecn);
-    if (const ByteView unchanged = packet.get_unchanged_packet(); !unchanged.empty())
-      return input_.push_back(unchanged);
+    const auto append_packet = [&](ByteView packet_bytes) {
+      input_.push_back(packet_bytes);
+      arrival_times_ns_.push_back(record.arrival_time_ns);
+    };
+    if (const ByteView unchanged = packet.get_unchanged_packet(); !unchanged.empty()) return append_packet(unchanged);
     if (packet.get_packet_count() == 0) {
       const uint64_t max_count = (bytes.size() + record.segment_size - 1) / record.segment_size;
       state_.destinations.add_drops(thread_index_,
@@ -299,7 +307,7 @@ class CorePortSet::Port final : public CoreInterface {
       const MutableByteView output = MutableByteView(buffer_).subspan(buffer_used_size_, size);
       buffer_used_size_ += size;
       packet.write_packet(index, output);
-      input_.push_back(output);
+      append_packet(output);
     }
   }
 
@@ -311,6 +319,7 @@ class CorePortSet::Port final : public CoreInterface {
   FileDescriptor epoll_;
   CarrierMonitor carrier_;
   std::vector<ByteView> input_;
+  std::vector<uint64_t> arrival_times_ns_;
   // The packets of input_ that differ from their records, which are read-only. It holds the largest record.
   Bytes buffer_ = Bytes(UINT16_MAX);
   size_t buffer_used_size_ = 0;

@@ -17,7 +17,7 @@ namespace stackbond {
 namespace {
 
 static_assert(core_probe_port == path_probe_port && core_probe_marker == path_probe_marker);
-static_assert(sizeof(core_thread) % 64 == 0 && sizeof(core_slot) == 64 && sizeof(ring_record) == 8);
+static_assert(sizeof(core_thread) % 64 == 0 && sizeof(core_slot) == 64 && sizeof(ring_record) == 16);
 
 static_assert(max_core_slot_count == max_gateway_bundle_count + 1);
 
@@ -110,6 +110,10 @@ void CorePrograms::add_writer(int socket_descriptor, size_t thread_index) const 
 
 void CorePrograms::set_deadline(size_t thread_index, TimePoint deadline) const {
   std::atomic_ref(get_thread(thread_index).deadline_ns).store(to_kernel_time(deadline, clock_offset_));
+}
+
+TimePoint CorePrograms::decode_kernel_time(uint64_t time_ns) const {
+  return TimePoint(std::chrono::duration_cast<Duration>(std::chrono::nanoseconds(time_ns) + clock_offset_));
 }
 
 uint64_t CorePrograms::encode_transmit_time(size_t thread_index, TimePoint deadline) const {

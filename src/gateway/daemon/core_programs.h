@@ -50,6 +50,8 @@ class CorePrograms {
   void set_deadline(size_t thread_index, TimePoint deadline) const;
   // Returns the SCM_TXTIME that gives a datagram its own `deadline` in addition, or 0 for no_deadline.
   [[nodiscard]] uint64_t encode_transmit_time(size_t thread_index, TimePoint deadline) const;
+  // Converts a result of bpf_ktime_get_ns().
+  [[nodiscard]] TimePoint decode_kernel_time(uint64_t time_ns) const;
 
   // `prefix` has at most 64 bits. Returns false if the table is full.
   [[nodiscard]] bool set_slot_index(const IpPrefix& prefix, uint32_t slot_index) const;

@@ -115,7 +115,7 @@ void Forwarder::handle_core_packets(std::span<const ByteView> packets, ByteView 
     if (Shard& shard = get_shard(*bundle); shard.divert_packet) {
       // The ledger does not get this change, so that a stopping holder can finish its writes.
       bundle->changes->get_witness_queue().mark_urgent(*bundle);
-      shard.divert_packet(bundle->id, packet);
+      shard.divert_packet(bundle->id, packet, core_port_.find_arrival_time(index).value_or(now_));
     } else {
       forward_packet(shard, *bundle, packet);
     }

@@ -22,6 +22,7 @@ namespace stackbond {
 class Forwarder {
  public:
   using PacketHandler = std::function<void(BundleId, ByteView)>;
+  using DiversionHandler = std::function<void(BundleId, ByteView, TimePoint arrival_time)>;
 
   Forwarder(CorePort& core_port, Counters<GatewayCounter>& counters, PacketCapture& capture, RandomSource& random);
   Forwarder(const Forwarder&) = delete;
@@ -52,7 +53,7 @@ class Forwarder {
   // From `deadline` on, nothing of the shard reaches the core, and its records wait for a later deadline.
   void set_lease_deadline(ShardId shard_id, TimePoint deadline) { get_shard(shard_id).lease_deadline = deadline; }
   // Gives the shard's packets from the core to `handle_packet`, counted as read. An empty function ends that.
-  void divert_packets(ShardId shard_id, PacketHandler handle_packet) {
+  void divert_packets(ShardId shard_id, DiversionHandler handle_packet) {
     get_shard(shard_id).divert_packet = std::move(handle_packet);
   }
 
@@ -120,7 +121,7 @@ class Forwarder {
   struct Shard {
     Shard(ShardId id, Forwarder& forwarder);
 
-    PacketHandler divert_packet;
+    DiversionHandler divert_packet;
     ShardState state = ShardState::closed;
     TimePoint lease_deadline = no_deadline;
     TimePoint open_time = distant_past;

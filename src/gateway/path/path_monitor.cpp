@@ -99,6 +99,9 @@ void PathMonitor::record_return(ShardId shard_id, const ProbeLabel& label, bool 
     entry->second.record_return(label, age, is_forwarded);
   if (!is_forwarded) {
     returned_round_ = std::max(returned_round_, rounds_.get_round() - age);
+    // The others can be written later in their round.
+    if (label.is_primary || label.kind == ProbeKind::link)
+      oldest_returned_send_time_ = std::min(oldest_returned_send_time_, rounds_.get_send_time(age));
     path.record_return(label, age);
   }
   if (!(label.is_primary || is_forwarded) || !label.is_ipv4) return;
@@ -109,6 +112,8 @@ void PathMonitor::record_return(ShardId shard_id, const ProbeLabel& label, bool 
 TimePoint PathMonitor::poll(TimePoint now) {
   if (std::exchange(has_any_router_return_, false)) any_router_return_time_ = now;
   if (std::exchange(has_default_router_return_, false)) last_return_time_ = now;
+  if (const TimePoint send_time = std::exchange(oldest_returned_send_time_, no_deadline); send_time != no_deadline)
+    max_round_trip_times_[0] = std::max(max_round_trip_times_[0], now - send_time);
   const bool is_round_due = now >= next_round_time_;
   const bool has_shard_change = std::exchange(has_shard_change_, false);
   if (is_round_due) {
@@ -135,6 +140,8 @@ TimePoint PathMonitor::poll(TimePoint now) {
 void PathMonitor::start_round(TimePoint now) {
   const bool was_stalled = std::exchange(next_round_time_, now + probe_interval) < now - 3 * probe_interval;
   rounds_.start_round(now);
+  if (rounds_.get_round() % count_rounds(timing::stall_timeout) == 0)
+    max_round_trip_times_ = {0s, max_round_trip_times_[0]};
   for (RouterPath& path : paths_) path.advance_round(was_stalled);
   for (auto& [shard_id, shard] : shards_) shard.advance_round();
   select_primary_targets();
@@ -247,6 +254,13 @@ void PathMonitor::update_qualities() {
   quality_ = std::clamp(current, minimum, maximum);
   stable_quality_ = std::min(stable, has_suspected_router ? PathQuality::degraded : maximum);
   lasting_quality_ = std::clamp(lasting, minimum, maximum);
+  depends_on_forwarder_ =
+      !has_lossy_router && current < PathQuality::full && is_any_router([this](auto& ipv4, auto& ipv6) {
+        const auto has_packets = [this](const RouterPath& path) {
+          return !is_failure(path.get_state()) || has_forwarded_probes(path);
+        };
+        return has_packets(ipv4) && has_packets(ipv6);
+      });
   lacks_ipv6_ = current == PathQuality::degraded;
   has_failed_ = std::ranges::all_of(paths_, [this](const RouterPath& path) {
     return !path.get_label().is_ipv4 || (is_failure(path.get_state()) && !has_forwarded_probes(path));

@@ -35,6 +35,8 @@ class PathMonitor {
   [[nodiscard]] bool is_usable() const { return upstream_.is_usable(); }
   [[nodiscard]] uint32_t get_path_index() const { return upstream_.get_path_index(); }
   [[nodiscard]] Duration get_round_trip_time() const { return upstream_.get_round_trip_time(); }
+  // Returns the highest one of the last second or two, which bounds the delay from a router to this host.
+  [[nodiscard]] Duration get_max_round_trip_time() const { return std::ranges::max(max_round_trip_times_); }
   // Tests whether the router in use has a route for each of `prefixes`. The shard's upstream packets should wait.
   void probe_sources(ShardId shard_id, std::span<const IpPrefix> prefixes);
   [[nodiscard]] bool has_unproven_sources(ShardId shard_id) const;
@@ -45,7 +47,10 @@ class PathMonitor {
   [[nodiscard]] PathQuality get_stable_quality() const { return stable_quality_; }
   [[nodiscard]] PathQuality get_lasting_quality() const { return lasting_quality_; }
   [[nodiscard]] bool is_down() const { return quality_ == PathQuality::none; }
-  // The same, but a router with the state `stale` counts as working.
+  // Returns whether the quality is `degraded` only because the routers send the packets to another gateway, which loses
+  // none.
+  [[nodiscard]] bool depends_on_forwarder() const { return depends_on_forwarder_; }
+  // Like is_down(), but a router with the state `stale` counts as working.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   // Return when an IPv4 probe to an announced address last returned, or was forwarded. The second ignores a `stale`
   // router.
@@ -92,7 +97,10 @@ class PathMonitor {
   // The latest round of which a probe has returned.
   uint64_t returned_round_ = 0;
   uint64_t counted_round_ = rounds_.get_round();
+  // Of the current period and of the previous one.
+  std::array<Duration, 2> max_round_trip_times_{};
   // What has happened since the latest poll.
+  TimePoint oldest_returned_send_time_ = no_deadline;
   bool has_shard_change_ = false;
   bool has_new_return_ = false;
   bool has_any_router_return_ = false;
@@ -103,6 +111,7 @@ class PathMonitor {
   PathQuality stable_quality_ = PathQuality::none;
   PathQuality lasting_quality_ = PathQuality::full;
   bool has_failed_ = false;
+  bool depends_on_forwarder_ = false;
   bool lacks_ipv6_ = false;
 };
 

@@ -76,10 +76,12 @@ void ServiceHealth::detect_lateness(StreamId stream_id, Trunk& trunk) {
 
 void ServiceHealth::start_hold_down() {
   if (is_held_down()) return;
-  const bool is_repeated = now_ < hold_down_end_time_ + max_hold_down_duration;
-  hold_down_duration_ =
-      is_repeated ? std::min(2 * hold_down_duration_, max_hold_down_duration) : min_hold_down_duration;
+  hold_down_duration_ = std::clamp(2 * get_recent_hold_down_duration(), min_hold_down_duration, max_hold_down_duration);
   hold_down_end_time_ = now_ + hold_down_duration_;
+}
+
+Duration ServiceHealth::get_recent_hold_down_duration() const {
+  return now_ < hold_down_end_time_ + 2 * max_hold_down_duration ? hold_down_duration_ : 0s;
 }
 
 bool ServiceHealth::has_late_trunk() const { return now_ - late_time_ < lateness_window; }

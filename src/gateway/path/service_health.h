@@ -25,7 +25,8 @@ class ServiceHealth {
   // After a trunk has stopped working, returns the others once. A fault of large packets shows only on those that
   // carry one.
   std::vector<StreamId> take_trunks_to_test();
-  // The thread has given a shard away because of its trunks. They may look better only because they are idle now.
+  // The thread has given a shard away because of its trunks or its routes. They may look better only because it holds
+  // nothing now.
   void start_hold_down();
 
   // Returns when the thread last resumed from a stall. Silence before that proves nothing about other processes.
@@ -42,6 +43,8 @@ class ServiceHealth {
   [[nodiscard]] uint32_t get_steady_trunk_count() const { return std::min(minimum_counts_[0], minimum_counts_[1]); }
   [[nodiscard]] bool has_late_trunk() const;
   [[nodiscard]] bool is_held_down() const { return now_ < hold_down_end_time_; }
+  // Returns the duration of the latest hold-down, which the next one would double, or 0.
+  [[nodiscard]] Duration get_recent_hold_down_duration() const;
 
  private:
   struct Trunk {

@@ -16,8 +16,6 @@ class DownstreamQueue final : public FlowSequencer::Output {
   void set_bypassed(bool is_bypassed) { is_bypassed_ = is_bypassed; }
   void accept_packet(const TimedPacket& packet) override;
   void drop_packet(const TimedPacket& packet) override;
-  // Call it first in each poll.
-  void set_read_time() { queue_.set_read_time(context_.now, context_.health.get_stall_end_time()); }
 
   // Hands packets to their owners. It leaves `count` fewer than the previous call did, so that the queue empties at
   // any arrival rate.

@@ -8,7 +8,7 @@ namespace {
 // No packet that is young enough to be accepted can precede the last one of an expired flow.
 constexpr Duration flow_idle_timeout = FlowSequencer::max_packet_age;
 // The last packet of a busy flow can seem this much older than its first one from another source.
-constexpr Duration min_idle_duration = FlowSequencer::switch_delay + FlowSequencer::max_path_skew;
+constexpr Duration min_idle_duration = 3 * FlowSequencer::max_path_skew;
 
 }  // namespace
 
@@ -27,14 +27,12 @@ void FlowSequencer::add_packet(SourceId source, const TimedPacket& packet) {
   if (may_pass(flow, source, packet)) {
     // A packet with several hops was on its way during a handover, and the next one may take a shorter path.
     if (packet.hop_count <= 1) flow.source = source;
-    flow.has_passed_list = true;
     return pass_packet(flow, packet);
   }
   if (!queue_.add_packet(packet)) return output_.drop_packet(packet);
-  if (source == get_expected_source(flow)) flow.source = SourceId::undecided;
   if (flow.first_index == no_index) {
-    flow.was_idle = flow.passed_time < packet.earliest_time - min_idle_duration;
-    flow.has_passed_list = flow.passed_time > packet.earliest_time - max_path_skew;
+    flow.source = get_expected_source(flow);
+    flow.was_idle = flow.passed_earliest_time < packet.earliest_time - min_idle_duration;
   }
   nodes_.push_back({key, source});
   append_to_flow(flow, queue_.get_end_index() - 1);
@@ -57,40 +55,36 @@ FlowSequencer::SourceId FlowSequencer::get_expected_source(const Flow& flow) con
 }
 
 bool FlowSequencer::may_pass(const Flow& flow, SourceId source, const TimedPacket& packet) const {
-  if (source != get_expected_source(flow)) return false;
-  if (flow.first_index == no_index) return true;
-  // The flow's source has left, so the list may contain packets of the expected one.
-  if (flow.source != source && flow.source != SourceId::none) return false;
-  if (nodes_[flow.first_index - queue_.get_first_index()].source == source) return false;
-  // A packet of a flow that has returned can still wait for the others, unless an earlier one has passed them.
-  if (flow.has_passed_list) return true;
+  if (flow.first_index == no_index) return source == get_expected_source(flow);
+  if (source != flow.source || flow.is_blocked) return false;
   if (flow.was_idle && packet.is_stale && packet.earliest_time >= sources_.at(source).certainty_deadline) return false;
-  return packet.earliest_time - flow.get_tolerance() <= queue_.get_packet(flow.first_index).latest_time;
+  return packet.earliest_time <= flow.oldest_time;
 }
 
-TimePoint FlowSequencer::find_other_watermark(SourceId source) const {
+TimePoint FlowSequencer::find_input_watermark() const {
   TimePoint minimum = no_deadline;
-  for (const auto& [id, other] : sources_) {
-    if (id != source) minimum = std::min(minimum, other.watermark);
-  }
+  for (const auto& [id, source] : sources_) minimum = std::min(minimum, source.watermark);
   return minimum;
 }
 
 void FlowSequencer::append_to_flow(Flow& flow, uint64_t index) {
-  (flow.first_index == no_index ? flow.first_index : get_node(flow.last_index).next_index) = index;
+  const bool is_first = flow.first_index == no_index;
+  (is_first ? flow.first_index : get_node(flow.last_index).next_index) = index;
   flow.last_index = index;
+  flow.oldest_time = std::min(is_first ? no_deadline : flow.oldest_time, queue_.get_packet(index).latest_time);
+  flow.is_blocked = (!is_first && flow.is_blocked) || get_node(index).source == flow.source;
 }
 
 void FlowSequencer::pass_packet(Flow& flow, const TimedPacket& packet) {
-  flow.passed_time = std::max(flow.passed_time, packet.earliest_time);
   // A slow link leaves the order of a forwarded packet and the waiting ones unknown, so it counts as the later one.
-  if (packet.is_stale && packet.hop_count > 0 && flow.first_index != no_index)
-    flow.passed_time = std::max(flow.passed_time, packet.latest_time);
+  const bool is_order_unknown = packet.is_stale && flow.first_index != no_index;
+  flow.passed_earliest_time =
+      std::max(flow.passed_earliest_time, is_order_unknown ? packet.latest_time : packet.earliest_time);
+  flow.passed_latest_time = std::max(flow.passed_latest_time, packet.latest_time);
   output_.accept_packet(packet);
 }
 
-void FlowSequencer::poll(TimePoint now, TimePoint stall_end_time) {
-  queue_.set_read_time(now, stall_end_time);
+void FlowSequencer::poll(TimePoint now) {
   while (!queue_.empty()) {
     if (nodes_.front().source == SourceId::none) {
       queue_.remove_first_packet();
@@ -106,38 +100,76 @@ bool FlowSequencer::resolve_first_packet(TimePoint now) {
   const TimedPacket& packet = queue_.get_first_packet();
   ListNode& node = nodes_.front();
   Flow& flow = flows_.at(node.flow_key);
-  if (flow.has_overtaken(packet) || packet.latest_time < now - max_packet_age) {
+  const bool is_overtaken =
+      flow.passed_earliest_time > packet.estimate_arrival_time() + (flow.was_idle ? 0s : max_path_skew);
+  if (is_overtaken || packet.latest_time < now - max_packet_age) {
     flow.first_index = node.next_index;
     node.source = SourceId::none;
     output_.drop_packet(packet);
     return true;
   }
-  if (find_other_watermark(node.source) <= packet.latest_time + switch_delay) return false;
+  const bool has_other_source = sources_.size() > 1 || node.source != SourceId::core_port;
+  if (has_other_source && find_input_watermark() <= packet.latest_time + max_path_skew) return false;
   switch_source(flow);
   return true;
 }
 
+void FlowSequencer::visit_list(const Flow& flow, const auto& visit_packet) {
+  for (uint64_t index = flow.first_index; index != no_index; index = get_node(index).next_index)
+    visit_packet(get_node(index).source, queue_.get_packet(index), index);
+}
+
 // Selects the source of the flow's oldest packet, which a forwarder may have delivered after a newer one.
 void FlowSequencer::switch_source(Flow& flow) {
-  uint64_t oldest_index = flow.first_index;
-  for (uint64_t index = flow.first_index; index != no_index; index = get_node(index).next_index) {
-    if (queue_.get_packet(index).latest_time < queue_.get_packet(oldest_index).latest_time) oldest_index = index;
+  std::pair oldest(no_deadline, SourceId::none);
+  visit_list(flow, [&](SourceId source, const TimedPacket& packet, uint64_t /*index*/) {
+    oldest = std::min(oldest, {packet.latest_time, source});
+  });
+  const auto [oldest_time, next_source] = oldest;
+  TimePoint overtaken_time = distant_past;
+  if (next_source != flow.source) {
+    const TimePoint window_end = oldest_time + max_path_skew;
+    TimePoint last_own_time = flow.passed_earliest_time;
+    TimePoint last_other_time = distant_past;
+    visit_list(flow, [&](SourceId source, const TimedPacket& packet, uint64_t /*index*/) {
+      if (packet.earliest_time > window_end) return;
+      if (source == flow.source) {
+        last_own_time = std::max(last_own_time, packet.earliest_time);
+      } else {
+        last_other_time = std::max(last_other_time, packet.latest_time);
+      }
+    });
+    if (last_own_time > last_other_time) {
+      overtaken_time = flow.passed_latest_time;
+    } else if (!flow.was_idle) {
+      release_packets(flow, window_end, distant_past);
+    }
   }
-  const Flow previous = flow;
-  flow.source = get_node(oldest_index).source;
+  flow.source = next_source;
   flow.was_idle = false;
-  flow.has_passed_list = true;
+  TimePoint end_time = no_deadline;
+  visit_list(flow, [&](SourceId source, const TimedPacket& packet, uint64_t /*index*/) {
+    if (source != flow.source) end_time = std::min(end_time, packet.latest_time);
+  });
+  release_packets(flow, end_time, overtaken_time);
+}
+
+void FlowSequencer::release_packets(Flow& flow, TimePoint end_time, TimePoint overtaken_time) {
+  uint64_t end_index = 0;
+  visit_list(flow, [&](SourceId source, const TimedPacket& packet, uint64_t index) {
+    if (source == flow.source && packet.earliest_time <= end_time) end_index = index + 1;
+  });
   for (uint64_t next_index = std::exchange(flow.first_index, no_index); next_index != no_index;) {
     const uint64_t index = next_index;
     ListNode& node = get_node(index);
     next_index = std::exchange(node.next_index, no_index);
-    if (node.source != flow.source) {
+    if (node.source != flow.source || index >= end_index) {
       append_to_flow(flow, index);
       continue;
     }
     node.source = SourceId::none;
     const TimedPacket& packet = queue_.get_packet(index);
-    previous.has_overtaken(packet) ? output_.drop_packet(packet) : pass_packet(flow, packet);
+    packet.earliest_time < overtaken_time ? output_.drop_packet(packet) : pass_packet(flow, packet);
   }
 }
 
@@ -147,7 +179,7 @@ void FlowSequencer::expire_flows(TimePoint now) {
   memory_.flow_count -= flows_.size();
   if (!is_tracking()) std::exchange(flows_, {});
   absl::erase_if(flows_, [now](const auto& entry) {
-    return entry.second.first_index == no_index && entry.second.passed_time < now - flow_idle_timeout;
+    return entry.second.first_index == no_index && entry.second.passed_earliest_time < now - flow_idle_timeout;
   });
   memory_.flow_count += flows_.size();
 }

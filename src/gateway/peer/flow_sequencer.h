@@ -12,12 +12,14 @@ namespace stackbond {
 // Merges a shard's downstream packets from several *sources*, this gateway's core port and the gateways that forward
 // to it, so that each flow keeps its order when the core changes its route in any direction.
 //
-// The packets of a flow's current source pass at once. Those of another source wait until every other source's
-// *watermark* shows that it has no older ones, and then that source becomes the current one. A packet is dropped if a
-// later one of its flow has passed. With the core port as the only source, no flow is tracked.
+// A packet of a flow's current source passes at once, unless it is certainly later than one that waits. A packet of
+// another source waits until the sources' *watermarks* are max_path_skew past it. The flow's last packet in that window
+// shows where the core now sends it. If the flow has left its source, that source's packets are the tail of a slower
+// path, and go first. If it has returned, the times give the order. A packet is dropped if a later one of its flow may
+// have passed. With the core port as the only source, no flow is tracked.
 class FlowSequencer {
  public:
-  enum class SourceId : uint64_t { none, undecided, core_port };
+  enum class SourceId : uint64_t { none, core_port };
 
   class Output {
    public:
@@ -28,8 +30,6 @@ class FlowSequencer {
 
   // The core's delays to two gateways differ by at most this.
   static constexpr Duration max_path_skew = 30ms;
-  // The second half shows whether the flow has stayed away from its current source.
-  static constexpr Duration switch_delay = 2 * max_path_skew;
   static constexpr Duration max_packet_age = timing::resume_limit;
 
   FlowSequencer(PeerMemoryUse& memory, Output& output) : memory_(memory), output_(output), queue_(memory) {}
@@ -42,13 +42,11 @@ class FlowSequencer {
   void set_watermark(SourceId source, TimePoint time) { sources_.at(source).watermark = time; }
   void add_packet(SourceId source, const TimedPacket& packet);
   // Call it every few milliseconds while is_tracking().
-  void poll(TimePoint now, TimePoint stall_end_time);
+  void poll(TimePoint now);
 
   [[nodiscard]] bool is_tracking() const { return sources_.size() > 1 || !queue_.empty(); }
   // Returns the watermark of the output.
-  [[nodiscard]] TimePoint get_watermark() const {
-    return std::min(find_other_watermark(SourceId::none), queue_.get_earliest_time());
-  }
+  [[nodiscard]] TimePoint get_watermark() const { return std::min(find_input_watermark(), queue_.get_earliest_time()); }
 
  private:
   static constexpr uint64_t no_index = UINT64_MAX;
@@ -60,22 +58,19 @@ class FlowSequencer {
   };
 
   struct Flow {
-    // An idle flow may have left its source long ago, so only a busy one can still have had packets on a slow path.
-    [[nodiscard]] Duration get_tolerance() const { return was_idle ? 0s : max_path_skew; }
-    [[nodiscard]] bool has_overtaken(const TimedPacket& packet) const {
-      return passed_time > packet.estimate_arrival_time() + get_tolerance();
-    }
-
-    // It is `none` until a packet has shown where the core sends the flow, and `undecided` if all sources must wait.
+    // It is `none` until a packet has shown where the core sends the flow.
     SourceId source = SourceId::none;
-    // The highest earliest_time of a packet that has passed.
-    TimePoint passed_time = distant_past;
-    // The list of its packets in `queue_`.
+    // The highest earliest_time and the highest latest_time of the packets that have passed.
+    TimePoint passed_earliest_time = distant_past;
+    TimePoint passed_latest_time = distant_past;
+    // The list of its packets in `queue_`, and their lowest latest_time.
     uint64_t first_index = no_index;
     uint64_t last_index = no_index;
-    // Whether it was idle when that list began, and whether a later packet than those may have passed.
+    TimePoint oldest_time;
+    // The list has a packet of `source`.
+    bool is_blocked = false;
+    // It was idle when that list began. It may have left its source long ago, and has no tail.
     bool was_idle = false;
-    bool has_passed_list = false;
   };
 
   // Belongs to the packet of `queue_` with the same index.
@@ -89,13 +84,18 @@ class FlowSequencer {
   [[nodiscard]] uint64_t select_flow_key(const TimedPacket& packet) const;
   [[nodiscard]] SourceId get_expected_source(const Flow& flow) const;
   [[nodiscard]] bool may_pass(const Flow& flow, SourceId source, const TimedPacket& packet) const;
-  [[nodiscard]] TimePoint find_other_watermark(SourceId source) const;
+  [[nodiscard]] TimePoint find_input_watermark() const;
   ListNode& get_node(uint64_t index) { return nodes_[index - queue_.get_first_index()]; }
   void append_to_flow(Flow& flow, uint64_t index);
   void pass_packet(Flow& flow, const TimedPacket& packet);
   // Returns false if the first packet must go on waiting.
   bool resolve_first_packet(TimePoint now);
   void switch_source(Flow& flow);
+  // Removes the packets of the flow's source from its list, up to the last one that may precede `end_time`. Drops those
+  // that may precede `overtaken_time`, and passes the others.
+  void release_packets(Flow& flow, TimePoint end_time, TimePoint overtaken_time);
+  // Calls `visit_packet(source, packet, index)` for the flow's list.
+  void visit_list(const Flow& flow, const auto& visit_packet);
   void expire_flows(TimePoint now);
 
   PeerMemoryUse& memory_;

@@ -14,10 +14,10 @@ struct TimedPacket {
 
   BundleId bundle_id{};
   ByteView bytes;
-  // It reached the first gateway between these times. The second is no_deadline until the poll that follows its read.
+  // It left the core's router between these times.
   TimePoint earliest_time;
-  TimePoint latest_time = no_deadline;
-  // A stall or a slow link has widened that interval, so its end does not estimate the arrival.
+  TimePoint latest_time;
+  // A slow link between two gateways has widened that interval, so its end does not estimate the arrival.
   bool is_stale = false;
   // How often a gateway has forwarded it.
   uint8_t hop_count = 0;
@@ -63,16 +63,6 @@ class PacketQueue {
     if (&bytes.back() == &chunks_.front().back()) chunks_.pop_front();
   }
 
-  // Completes the packets that this thread has read since the previous call.
-  void set_read_time(TimePoint now, TimePoint stall_end_time) {
-    for (unstamped_index_ = std::max(unstamped_index_, first_index_); unstamped_index_ < get_end_index();) {
-      TimedPacket& packet = packets_[unstamped_index_++ - first_index_];
-      if (packet.latest_time != no_deadline) continue;
-      packet.latest_time = now;
-      packet.is_stale = packet.earliest_time < stall_end_time;
-    }
-  }
-
   [[nodiscard]] bool empty() const { return packets_.empty(); }
   [[nodiscard]] size_t size() const { return packets_.size(); }
   [[nodiscard]] uint64_t get_first_index() const { return first_index_; }
@@ -92,7 +82,6 @@ class PacketQueue {
   // The index and the earliest_time of each packet that is older than all behind it.
   std::deque<std::pair<uint64_t, TimePoint>> minimum_times_;
   uint64_t first_index_ = 0;
-  uint64_t unstamped_index_ = 0;
 };
 
 }  // namespace stackbond

@@ -5,6 +5,8 @@ namespace {
 
 // A forwarder whose first packets are older has been stalled or cut off, and their flows may have moved on.
 constexpr Duration max_connection_delay = timing::progress_timeout;
+// A flow that the core port has not carried for this long after a new forwarder's connection may use that forwarder.
+constexpr Duration settling_duration = 2 * FlowSequencer::max_path_skew;
 
 }  // namespace
 
@@ -14,7 +16,16 @@ void PeerReceiver::expect_forwarder(GatewayId gateway_id) {
   peers_.push_back({.gateway_id = gateway_id,
                     .source = sequencer_.add_source(distant_past, context_.now + peer::silence_timeout),
                     .receive_time = context_.now});
-  output_.take_packets(output_.size(), [this](const TimedPacket& packet) { add_core_packet(packet); });
+  output_.take_packets(output_.size(), [this](const TimedPacket& packet) {
+    sequencer_.add_packet(FlowSequencer::SourceId::core_port, packet);
+  });
+}
+
+void PeerReceiver::add_core_packet(BundleId bundle_id, ByteView bytes, TimePoint arrival_time) {
+  const Duration core_delay = std::min(context_.path.get_max_round_trip_time(), FlowSequencer::max_path_skew);
+  core_arrival_time_ = arrival_time;
+  sequencer_.add_packet(FlowSequencer::SourceId::core_port,
+                        {bundle_id, bytes, arrival_time - core_delay, arrival_time});
 }
 
 void PeerReceiver::restart_connection_timeout() {
@@ -31,12 +42,12 @@ void PeerReceiver::add_connection(StreamId stream_id, SecureStream& stream, cons
   if (peer == peers_.end()) {
     if (!is_tracking()) unordered_time_ = std::min(context_.last_core_packet_time, now);
     peer = peers_.insert(peer, {.gateway_id = start.gateway_id,
-                                .source = sequencer_.add_source(now + FlowSequencer::switch_delay),
+                                .source = sequencer_.add_source(now + settling_duration),
                                 .min_packet_time = std::max(unordered_time_ - FlowSequencer::max_path_skew,
                                                             now - max_connection_delay)});
     // The core's packets pass without waiting until the new source has settled, and overtake those of such a holder.
     if (takeover_.first == start.gateway_id && now < std::exchange(takeover_, {}).second + timing::resume_limit)
-      peer->min_packet_time = now + FlowSequencer::switch_delay;
+      peer->min_packet_time = now + settling_duration;
   }
   peer->stream_id = stream_id;
   peer->receive_time = now;
@@ -79,7 +90,7 @@ void PeerReceiver::handle_record(Peer& peer, const peer::ForwardedPacket& record
       .bytes = record.bytes,
       .earliest_time = TimePoint(Duration(record.earliest_time) + peer.min_clock_offset),
       .latest_time = TimePoint(Duration(record.latest_time) + max_offset),
-      .is_stale = record.is_stale || max_offset - peer.min_clock_offset > FlowSequencer::switch_delay,
+      .is_stale = record.is_stale || max_offset - peer.min_clock_offset > 2 * FlowSequencer::max_path_skew,
       .hop_count = record.hop_count};
   if (packet.estimate_arrival_time() < std::max(peer.min_packet_time, context_.now - FlowSequencer::max_packet_age))
     return output_.drop_packet(packet);
@@ -114,8 +125,8 @@ TimePoint PeerReceiver::poll() {
     remove_peer(silent_peer);
     if (stream_id != StreamId{}) context_.acceptor.close_connection(stream_id);
   }
-  sequencer_.set_watermark(FlowSequencer::SourceId::core_port, context_.core_watermark);
-  sequencer_.poll(context_.now, context_.health.get_stall_end_time());
+  sequencer_.set_watermark(FlowSequencer::SourceId::core_port, std::max(context_.core_watermark, core_arrival_time_));
+  sequencer_.poll(context_.now);
   return is_tracking() ? context_.now + peer::marker_interval : no_deadline;
 }
 

@@ -28,7 +28,7 @@ class PeerReceiver {
   bool handle_message(StreamId stream_id, SecureStream& stream, ByteView message);
   void handle_stream_closed(StreamId stream_id);
   // For a packet that this gateway has read from the core.
-  void add_core_packet(const TimedPacket& packet) { sequencer_.add_packet(FlowSequencer::SourceId::core_port, packet); }
+  void add_core_packet(BundleId bundle_id, ByteView bytes, TimePoint arrival_time);
   TimePoint poll();
 
   // Returns when the links of forwarders have failed since the previous call.
@@ -67,6 +67,8 @@ class PeerReceiver {
   FlowSequencer sequencer_;
   std::vector<Peer> peers_;
   std::map<GatewayId, TimePoint> link_failure_times_;
+  // Of the latest packet from the core port, whose queue is a FIFO.
+  TimePoint core_arrival_time_ = distant_past;
   // The latest time at which a packet may have passed without waiting for a gateway that had older ones.
   TimePoint unordered_time_ = distant_past;
   // The replaced holder until it connects, and the time of the takeover.

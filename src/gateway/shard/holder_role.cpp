@@ -179,8 +179,9 @@ TimePoint HolderRole::poll() {
       start_handover(reason, 0s);
     } else if (prepare_planned_handover()) {
       const char* const planned_reason = context_.is_draining ? "drain" : "placement";
-      start_handover(has_standby_with_better_path() ? "core path degraded" : planned_reason,
-                     planned_suspension_timeout);
+      const bool is_degraded = has_standby_with_better_path();
+      if (is_degraded && context_.path.depends_on_forwarder()) context_.health.start_hold_down();
+      start_handover(is_degraded ? "core path degraded" : planned_reason, planned_suspension_timeout);
     }
   }
   update_lease();
@@ -381,7 +382,11 @@ const char* HolderRole::detect_failure() {
   return "trunks silent or late";
 }
 
+// Routers that are merely late get twice as long in each tenure, so the shard stops moving.
 bool HolderRole::has_standby_with_better_path() const {
+  if (context_.path.depends_on_forwarder() &&
+      context_.now - start_time_ < context_.health.get_recent_hold_down_duration())
+    return false;
   return context_.path.get_quality() == PathQuality::degraded &&
          link_->get_grant().stable_path_quality == PathQuality::full;
 }

@@ -34,7 +34,6 @@ Shard::Shard(ShardContext& context, ShardId shard_id, const ShardDirectory::Entr
 }
 
 TimePoint Shard::poll() {
-  state_.packets.set_read_time();
   const TimePoint receiver_time = state_.peer_receiver.poll();
   follow_ledger();
   follow_votes();
@@ -275,15 +274,15 @@ void Shard::update_diversion() {
   state_.packets.set_bypassed(!must_queue);
   const bool should_divert = must_queue || state_.peer_receiver.is_tracking();
   if (std::exchange(is_diverting_, should_divert) == should_divert) return;
-  const auto divert = [this](BundleId bundle_id, ByteView packet) { divert_packet(bundle_id, packet); };
-  context_.forwarder.divert_packets(state_.id, should_divert ? Forwarder::PacketHandler(divert) : nullptr);
+  const auto divert = std::bind_front(&Shard::divert_packet, this);
+  context_.forwarder.divert_packets(state_.id, should_divert ? Forwarder::DiversionHandler(divert) : nullptr);
 }
 
-void Shard::divert_packet(BundleId bundle_id, ByteView packet) {
+void Shard::divert_packet(BundleId bundle_id, ByteView packet, TimePoint arrival_time) {
   // A stopping gateway's accounts must stop changing.
   if (context_.is_stopping) return;
   if (!is_serving()) state_.peer_forwarder.record_input();
-  state_.peer_receiver.add_core_packet({bundle_id, packet, context_.core_watermark});
+  state_.peer_receiver.add_core_packet(bundle_id, packet, arrival_time);
 }
 
 void Shard::prepare_claim(BundleId bundle_id) { state_.notices->deliver_stored_notice(bundle_id); }

@@ -142,7 +142,7 @@ class Shard {
   [[nodiscard]] BlockProbing select_block_probing() const;
   void update_probes();
   void update_diversion();
-  void divert_packet(BundleId bundle_id, ByteView packet);
+  void divert_packet(BundleId bundle_id, ByteView packet, TimePoint arrival_time);
   [[nodiscard]] StandbyLink* find_standby_link(StreamId stream_id) const;
   [[nodiscard]] bool is_named_holder() const { return state_.record.get_holder_id() == state_.get_self_id(); }
 

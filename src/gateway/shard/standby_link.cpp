@@ -90,13 +90,13 @@ void StandbyLink::hand_over() {
   is_handed_over_ = true;
   next_heartbeat_time_ = context_.now + handover_keepalive_interval;
   // The trunks' packets are older than those that wait already. Their hop count tells the successor that they do not
-  // show the core's current route.
+  // show the core's current route, and their earliest time precedes the packets that wait at the successor.
   DownstreamQueue& packets = shard_.packets;
   const size_t waiting_count = packets.size();
   packets.set_bypassed(false);
+  const TimePoint earliest_time = context_.now - standby::response_timeout;
   context_.forwarder.detach_shard(shard_.id, [&](BundleId bundle_id, ByteView bytes) {
-    packets.accept_packet(
-        {bundle_id, bytes, context_.core_watermark, context_.now, /*is_stale=*/false, /*hop_count=*/1});
+    packets.accept_packet({bundle_id, bytes, earliest_time, context_.now, /*is_stale=*/false, /*hop_count=*/1});
   });
   packets.take_packets(waiting_count, [&](const TimedPacket& packet) { packets.accept_packet(packet); });
 }

@@ -15,7 +15,7 @@ static __always_inline __u64 copy_record_size(__u64 size) {
 static __always_inline __u64 select_capacity(__u64 size) {
 #pragma unroll
   for (__u64 index = 0; index < 55; ++index) {
-    __u64 capacity = index < 12 ? 112 + 128 * index : (9 + index % 8) << (6 + index / 8);
+    __u64 capacity = index < 12 ? 104 + 128 * index : (9 + index % 8) << (6 + index / 8);
     if (copy_record_size(size) > capacity) continue;
     barrier_var(capacity);
     return capacity;
