@@ -76,12 +76,14 @@ void ServiceHealth::detect_lateness(StreamId stream_id, Trunk& trunk) {
 
 void ServiceHealth::start_hold_down() {
   if (is_held_down()) return;
-  hold_down_duration_ = std::clamp(2 * get_recent_hold_down_duration(), min_hold_down_duration, max_hold_down_duration);
+  hold_down_duration_ =
+      std::clamp(2 * get_hold_down_duration_before(now_), min_hold_down_duration, max_hold_down_duration);
   hold_down_end_time_ = now_ + hold_down_duration_;
 }
 
-Duration ServiceHealth::get_recent_hold_down_duration() const {
-  return now_ < hold_down_end_time_ + 2 * max_hold_down_duration ? hold_down_duration_ : 0s;
+Duration ServiceHealth::get_hold_down_duration_before(TimePoint time) const {
+  const bool is_recent = now_ < hold_down_end_time_ + 2 * max_hold_down_duration;
+  return is_recent && hold_down_end_time_ - hold_down_duration_ < time ? hold_down_duration_ : 0s;
 }
 
 bool ServiceHealth::has_late_trunk() const { return now_ - late_time_ < lateness_window; }

@@ -43,8 +43,8 @@ class ServiceHealth {
   [[nodiscard]] uint32_t get_steady_trunk_count() const { return std::min(minimum_counts_[0], minimum_counts_[1]); }
   [[nodiscard]] bool has_late_trunk() const;
   [[nodiscard]] bool is_held_down() const { return now_ < hold_down_end_time_; }
-  // Returns the duration of the latest hold-down, which the next one would double, or 0.
-  [[nodiscard]] Duration get_recent_hold_down_duration() const;
+  // Returns the duration of the latest hold-down if that began before `time` and the next one would double it, or 0.
+  [[nodiscard]] Duration get_hold_down_duration_before(TimePoint time) const;
 
  private:
   struct Trunk {

@@ -385,7 +385,7 @@ const char* HolderRole::detect_failure() {
 // Routers that are merely late get twice as long in each tenure, so the shard stops moving.
 bool HolderRole::has_standby_with_better_path() const {
   if (context_.path.depends_on_forwarder() &&
-      context_.now - start_time_ < context_.health.get_recent_hold_down_duration())
+      context_.now - start_time_ < context_.health.get_hold_down_duration_before(start_time_))
     return false;
   return context_.path.get_quality() == PathQuality::degraded &&
          link_->get_grant().stable_path_quality == PathQuality::full;
