@@ -114,7 +114,7 @@ def main() -> int:
     processes: dict[tuple[str, int], list[Sample]] = defaultdict(list)
     start_time = time.monotonic()
     with subprocess.Popen([arguments.lab, "run", directory / "scenario.toml", "--report", directory / "report.json",
-                           "--state-directory", directory / "state"]) as lab:
+                           "--core-port", "geneve", "--state-directory", directory / "state"]) as lab:
         while lab.poll() is None:
             for key, sample in sample_daemons(directory / "state", time.monotonic() - start_time):
                 processes[key].append(sample)

@@ -108,9 +108,11 @@ class SiteChecks {
         continuity_.is_settled(history, context), has_lost_power || has_gateway_failed,
         has_lost_power && may_lose_owner_counts(history) && !excuses.get_failover_intervals().empty()};
     const LossBounds down = downstream_.compute_loss_bounds(excuses);
-    context.findings.site_deliveries.push_back({context.get_site().bursts.down.peak_rate,
-                                                downstream_.get_matcher().get_offered_bytes(),
-                                                downstream_.get_matcher().get_delivered_bytes()});
+    for (const Direction direction : both_directions) {
+      const auto& matcher = direction == Direction::up ? upstream_.get_matcher() : downstream_.get_matcher();
+      context.findings.site_deliveries[direction].push_back(
+          {context.get_site().bursts[direction].peak_rate, matcher.get_offered_bytes(), matcher.get_delivered_bytes()});
+    }
     check_counters(counters_.down, down, allowance, context);
     // A dead link from the core excuses no upstream packet.
     const LossBounds up =

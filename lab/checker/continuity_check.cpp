@@ -18,6 +18,8 @@ constexpr Duration stall_window = 10s;
 constexpr Duration settle_duration = 2500ms;
 // Fewer packets than this may all be lost without any defect.
 constexpr size_t min_silent_offer_count = 5;
+// So may those of a shorter interval at the end of the traffic.
+constexpr Duration min_final_stall = 1s;
 
 bool stops_owner(const Scenario& scenario, const Fault& fault) {
   return fault.kind == FaultKind::server_crash || fault.kind == FaultKind::zone_crash ||
@@ -44,6 +46,8 @@ void ContinuityCheck::handle_offer(const PacketOffered& event, const CheckContex
   if (Flow& flow = flows_[event.direction]; event.flow == interactive_flow) {
     flow = {std::min(flow.gap_start, context.time), std::min(flow.offer_time, context.time)};
   }
+  UnansweredOffers& offers = unanswered_offers_[event.direction];
+  offers = {offers.count + 1, offers.count == 0 ? context.time : offers.first_time, context.time};
   if (undelivered_offer_count_ && ++*undelivered_offer_count_ == min_silent_offer_count) {
     silence_start_time_ = context.time;
   }
@@ -51,6 +55,8 @@ void ContinuityCheck::handle_offer(const PacketOffered& event, const CheckContex
 
 void ContinuityCheck::handle_delivery(Direction direction, const MissingPacket& packet, const CheckContext& context) {
   undelivered_offer_count_.reset();
+  unanswered_offers_[direction] = {};
+  is_resumption_refused_ = false;
   if (packet.flow != interactive_flow) return;
   const Scenario& scenario = context.plan.scenario;
   if (flows_[direction].gap_start != Duration::max()) {
@@ -61,6 +67,7 @@ void ContinuityCheck::handle_delivery(Direction direction, const MissingPacket& 
   const Duration delay = context.time - packet.offer_time - get_lowest_delay(context.get_site());
   Findings& findings = context.findings;
   findings.interactive_delays.add(delay);
+  findings.interactive_delays_by_second[packet.offer_time / 1s].add(delay);
   if (scenario.faults.empty() || !context.plan.site_faults[context.site_index].empty()) return;
   const bool is_fault_active = std::ranges::any_of(
       scenario.faults, [&](const Fault& fault) { return get_fault_interval(scenario, fault).contains(context.time); });
@@ -87,19 +94,31 @@ void ContinuityCheck::handle_event(const PowerLost& /*event*/, const CheckContex
 
 void ContinuityCheck::handle_event(const TermStarted& event, const CheckContext& context) {
   const ServerId previous_owner = owner_changes_.empty() ? no_server : owner_changes_.back().owner;
-  if (previous_owner != no_server && previous_owner != event.owner)
+  if (previous_owner != no_server && previous_owner != event.owner) {
     ++context.findings.sites[SiteCounter::owner_changes];
+    if (context.time >= context.plan.scenario.warmup) ++context.findings.sites[SiteCounter::moves];
+  }
+  is_resumption_refused_ = false;
   owner_changes_.push_back({context.time, event.owner});
   owners_.add_term(event, context.time);
 }
 
 void ContinuityCheck::handle_event(const ResumptionRefused& event, const CheckContext& context) {
   refusal_times_.push_back(context.time);
+  is_resumption_refused_ = true;
   if (is_valid_enumerator(event.reason)) ++context.findings.resumption_refusals[event.reason];
 }
 
 void ContinuityCheck::handle_event(const TcpDataRead& event, const CheckContext& context) {
   if (context.is_measured()) tcp_bytes_[event.direction] += event.size;
+}
+
+bool ContinuityCheck::has_service() const {
+  const auto is_stalled = [&](Direction direction) {
+    const UnansweredOffers& offers = unanswered_offers_[direction];
+    return offers.count >= min_silent_offer_count && offers.last_time - offers.first_time >= min_final_stall;
+  };
+  return has_session_ && !is_resumption_refused_ && std::ranges::none_of(both_directions, is_stalled);
 }
 
 void ContinuityCheck::close_gap(Direction direction, Duration end, const CheckContext& context) {
@@ -303,6 +322,7 @@ void ContinuityCheck::record_tcp_goodput(const CheckContext& context) const {
 }
 
 void ContinuityCheck::finish(const DeploymentHistory& history, const CheckContext& context) {
+  if (!has_service()) ++context.findings.sites[SiteCounter::unserved];
   close_gaps(context);
   close_session(context.time);
   const std::vector<Interval> reported_stalls = judge_stalls(history, context);

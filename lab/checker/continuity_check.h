@@ -33,6 +33,7 @@ class ContinuityCheck {
   }
   void handle_event(const FlowContinued& event, const CheckContext& context) {
     flows_[event.direction] = {context.time, event.offer_time};
+    unanswered_offers_[event.direction] = {};
   }
   void handle_event(const OwnerCommitted& event, const CheckContext& context) {
     owners_.add_commit(event, context.time);
@@ -46,7 +47,10 @@ class ContinuityCheck {
   // True if the site had a session, one term and no outage for long enough to settle its counters by `context.time`.
   [[nodiscard]] bool is_settled(const DeploymentHistory& history, const CheckContext& context) const;
   // Starts to load what each packet needs.
-  void prefetch_state() const { prefetch_object(undelivered_offer_count_); }
+  void prefetch_state() const {
+    prefetch_object(undelivered_offer_count_);
+    prefetch_object(unanswered_offers_);
+  }
 
  private:
   // The start of a term, or with no_server a loss of power.
@@ -63,6 +67,14 @@ class ContinuityCheck {
     Duration offer_time = Duration::max();
   };
 
+  // The packets of one direction that were offered after the latest delivery.
+  struct UnansweredOffers {
+    size_t count = 0;
+    Duration first_time{};
+    Duration last_time{};
+  };
+
+  [[nodiscard]] bool has_service() const;
   void close_gap(Direction direction, Duration end, const CheckContext& context);
   void close_gaps(const CheckContext& context);
   void close_session(Duration time);
@@ -97,6 +109,9 @@ class ContinuityCheck {
 
   // Empty once the session has delivered a packet.
   std::optional<size_t> undelivered_offer_count_;
+  // No term and no delivery has followed the latest ResumptionRefused.
+  bool is_resumption_refused_ = false;
+  PerDirection<UnansweredOffers> unanswered_offers_;
   Duration silence_start_time_{};
   // Accepted sessions that were offered packets and delivered none.
   std::vector<Interval> silent_sessions_;

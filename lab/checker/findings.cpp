@@ -29,7 +29,10 @@ Findings& Findings::operator+=(const Findings& other) {
   unaffected_delays_outside_faults += other.unaffected_delays_outside_faults;
   unaffected_delays_during_faults += other.unaffected_delays_during_faults;
   tcp_goodputs.insert(tcp_goodputs.end(), other.tcp_goodputs.begin(), other.tcp_goodputs.end());
-  site_deliveries.insert(site_deliveries.end(), other.site_deliveries.begin(), other.site_deliveries.end());
+  for (const auto& [second, delays] : other.interactive_delays_by_second)
+    interactive_delays_by_second[second] += delays;
+  for (const Direction direction : both_directions)
+    std::ranges::copy(other.site_deliveries[direction], std::back_inserter(site_deliveries[direction]));
   return *this;
 }
 

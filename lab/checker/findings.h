@@ -30,11 +30,14 @@ STACKBOND_NAMED_ENUM(TrafficCounter, offered_bytes, delivered_bytes, measured_by
 
 // connected       Sites with a session at the end.
 // refused         Sites without one, whose latest answer was a refusal.
+// unserved        Sites without a session at the end, and those whose session ended the run without service.
 // sessions        Accepted sessions.
 // address_changes Sessions whose addresses differ from those of the site's previous session.
 // owner_changes   Terms whose owner differs from that of the session's previous term.
+// moves           Those of them after the warm-up.
 // unchecked       Sites whose counters were not checked, because a gateway fault left them unreadable at the end.
-STACKBOND_NAMED_ENUM(SiteCounter, connected, refused, sessions, address_changes, owner_changes, unchecked);
+STACKBOND_NAMED_ENUM(SiteCounter, connected, refused, unserved, sessions, address_changes, owner_changes, moves,
+                     unchecked);
 
 // excused Joins that took over 1 s only because their channel had an outage.
 STACKBOND_NAMED_ENUM(JoinCounter, started, accepted, refused, excused);
@@ -46,7 +49,7 @@ struct TcpGoodput {
   double share_of_fastest = 0;
 };
 
-// The downstream bytes of one site after the warm-up.
+// The bytes of one site and direction after the warm-up.
 struct SiteDelivery {
   double burst_rate = 0;
   uint64_t offered_bytes = 0;
@@ -78,11 +81,13 @@ struct Findings {
   // From the crash or long pause of an owner until the site starts a term with another, for all of its bundles.
   Histogram orphan_term_times;
   Histogram interactive_delays;
+  // The same by the second of the run in which the packet was offered.
+  std::map<int64_t, Histogram> interactive_delays_by_second;
   // The sites that no channel or site fault selects, while no fault is active and while one is.
   Histogram unaffected_delays_outside_faults;
   Histogram unaffected_delays_during_faults;
   std::vector<TcpGoodput> tcp_goodputs;
-  std::vector<SiteDelivery> site_deliveries;
+  PerDirection<std::vector<SiteDelivery>> site_deliveries;
 
   void add_violation(ViolationKind kind, uint64_t count, std::string example);
   Findings& operator+=(const Findings& other);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <fstream>
 #include <map>
 #include <numeric>
@@ -130,10 +131,45 @@ void add_details(const Findings& findings, Report& report) {
                        interactive_count);
     report["traffic"][name] = convert_counters(traffic);
   }
-  report["light_site_loss_ratio"] = compute_light_site_loss(findings.site_deliveries);
+  report["light_site_loss_ratio"] = compute_light_site_loss(findings.site_deliveries.down);
+  report["light_site_upstream_loss_ratio"] = compute_light_site_loss(findings.site_deliveries.up);
+  for (const auto& [second, delays] : findings.interactive_delays_by_second)
+    report["interactive_delay_ms_by_second"][std::to_string(second)] = summarize_histogram(delays);
   report["longest_miss_ms"] = to_milliseconds(findings.longest_miss);
   report["violation_examples"] = Report::object();
   for (const auto& [kind, texts] : findings.examples) report["violation_examples"][std::string(get_name(kind))] = texts;
+}
+
+void mark_unjudged_promises(const RunPlan& plan, const Findings& findings, Report& report) {
+  Report& reasons = report["unjudged_reasons"] = Report::object();
+  const auto mark_kinds = [&](std::initializer_list<ViolationKind> kinds, const char* reason) {
+    for (const ViolationKind kind : kinds) {
+      if (findings.violations[kind] > 0) continue;
+      const std::string name(get_name(kind));
+      reasons[name] = reason;
+    }
+  };
+  using enum ViolationKind;
+  if (findings.traffic.up[TrafficCounter::packets_without_epoch] > 0)
+    mark_kinds({epoch_order}, "upstream plain IP packets carry no epoch; use --core-port geneve");
+  if (sum_directions(findings, TrafficCounter::offered_interactive_packets) == 0 &&
+      findings.orphan_term_times.get_count() == 0)
+    mark_kinds({resume_time}, "no site had an interactive flow or lost its owner");
+  if (findings.sites[SiteCounter::unchecked] == plan.sites.size()) {
+    mark_kinds({uncounted_loss, overcounted_loss, unbilled_bytes, overbilled_bytes, falling_usage},
+               "no site's counters were readable at the end");
+  }
+  for (const auto& [name, reason] : reasons.items()) report["violations"][name] = nullptr;
+}
+
+// Rounds down, so that no loss shows as 100%.
+std::string format_delivery(const Report& report) {
+  std::string text;
+  for (const auto& [direction, ratio] : report.at("delivery_ratio").items()) {
+    if (!ratio.is_null())
+      text += fmt::format(", {:.2f}% delivered {}", std::floor(ratio.get<double>() * 1e4) / 100, direction);
+  }
+  return text;
 }
 
 // Formats numbers with few digits, and objects as "key value" pairs without their null values.
@@ -169,6 +205,7 @@ Report make_report(const RunPlan& plan, const Findings& findings, const Deployme
       {"seed", scenario.seed},
       {"scale", scenario.scale},
       {"traffic_scale", scenario.traffic_scale},
+      {"time_dilation", nullptr},
       {"violations", convert_counters(findings.violations)},
       {"sites",
        {{"total", plan.sites.size()},
@@ -176,6 +213,10 @@ Report make_report(const RunPlan& plan, const Findings& findings, const Deployme
       {"delivery_ratio", nullptr},
       {"unconfirmed_packets", static_cast<uint64_t>(sum_directions(findings, TrafficCounter::unconfirmed_packets))},
       {"auction_count", nullptr},
+      {"moved_bundle_count", findings.sites[SiteCounter::moves]},
+      {"cross_zone_byte_ratio",
+       divide_or_null(static_cast<double>(measurements.cross_zone_bytes.value_or(0)),
+                      measurements.cross_zone_bytes ? sum_directions(findings, TrafficCounter::measured_bytes) : 0)},
       {"delivered_gbps", delivered_gbit / to_seconds(scenario.duration - scenario.warmup)},
       {"gbit_per_cpu_second", divide_or_null(delivered_gbit, cpu_seconds)},
       {"packets_per_cpu_second",
@@ -193,10 +234,7 @@ Report make_report(const RunPlan& plan, const Findings& findings, const Deployme
       {"invalid_reasons", Report::array()},
       {"failures", Report::array()}};
   report["sites"].update(convert_counters(findings.sites));
-  if (findings.traffic.up[TrafficCounter::packets_without_epoch] > 0 &&
-      findings.violations[ViolationKind::epoch_order] == 0) {
-    report["violations"]["epoch_order"] = nullptr;
-  }
+  mark_unjudged_promises(plan, findings, report);
   if (measurements.peak_server_memory_bytes)
     report["peak_server_memory_bytes"] = *measurements.peak_server_memory_bytes;
   add_details(findings, report);
@@ -204,19 +242,29 @@ Report make_report(const RunPlan& plan, const Findings& findings, const Deployme
   return report;
 }
 
+void require_delivery_ratio(double min_ratio, Report& report) {
+  for (const auto& [direction, ratio] : report.at("delivery_ratio").items()) {
+    if (ratio.is_null() || ratio >= min_ratio) continue;
+    report.at("failures")
+        .push_back(fmt::format("delivery_ratio.{} is {:.6f}, below --min-delivery-ratio {}", direction,
+                               ratio.get<double>(), min_ratio));
+  }
+}
+
 std::string format_summary(const Report& report) {
   std::string text;
   for (const char* key :
        {"sites", "delivery_ratio", "delivered_gbps", "gbit_per_cpu_second", "joins", "join_ms", "acceptance_ms",
-        "server_join_ms", "auction_count", "eviction_count", "longest_stall_ms", "stall_ms", "orphan_term_ms",
-        "interactive_delay_ms", "interactive_loss_ratio", "tcp_goodput_share", "peak_server_memory_bytes"}) {
+        "server_join_ms", "auction_count", "eviction_count", "cross_zone_byte_ratio", "busiest_thread_cpus",
+        "longest_stall_ms", "stall_ms", "orphan_term_ms", "interactive_delay_ms", "interactive_loss_ratio",
+        "tcp_goodput_share", "peak_server_memory_bytes"}) {
     const std::string value = format_value(report.value(key, Report()));
     if (!value.empty()) text += fmt::format("{:<25} {}\n", key, value);
   }
   text += "\n";
   for (const auto& [kind, count] : report.at("violations").items()) {
     if (count.is_null()) {
-      text += fmt::format("{:<25} not judged upstream: plain IP packets carry no epoch\n", kind);
+      text += fmt::format("{:<25} not judged: {}\n", kind, report.at("unjudged_reasons").at(kind).get<std::string>());
       continue;
     }
     text += fmt::format("{:<25} {}\n", kind, count == 0 ? "ok" : fmt::format("VIOLATED {} times", count.dump()));
@@ -227,7 +275,8 @@ std::string format_summary(const Report& report) {
   for (const Report& failure : report.at("failures")) text += fmt::format("failure: {}\n", failure.get<std::string>());
   for (const Report& reason : report.at("invalid_reasons"))
     text += fmt::format("invalid: {}\n", reason.get<std::string>());
-  return text + fmt::format("\nresult: {}\n", std::array{"pass", "fail", "invalid"}.at(get_exit_status(report)));
+  return text + fmt::format("\nresult: {}{}\n", std::array{"pass", "fail", "invalid"}.at(get_exit_status(report)),
+                            format_delivery(report));
 }
 
 int get_exit_status(const Report& report) {

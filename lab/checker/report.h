@@ -23,6 +23,8 @@ struct DeploymentMeasurements {
   // Of servers, gateways and the ledger, between the warm-up and the end of the traffic.
   std::optional<double> cpu_seconds;
   std::optional<size_t> peak_server_memory_bytes;
+  // Of the IP packets between zones, in the same interval as cpu_seconds.
+  std::optional<uint64_t> cross_zone_bytes;
 };
 
 // The caller may add keys. Any string in "invalid_reasons" makes the run invalid, and any in "failures" fails it.
@@ -30,6 +32,9 @@ Report make_report(const RunPlan& plan, const Findings& findings, const Deployme
 
 // Returns the keys count, p50, p90, p99 and max, in milliseconds.
 Report summarize_histogram(const Histogram& histogram);
+
+// Adds a failure for each direction whose delivery ratio is below `min_ratio`.
+void require_delivery_ratio(double min_ratio, Report& report);
 
 // Returns the verdict on each promise, with examples of each violation, and the main figures.
 std::string format_summary(const Report& report);

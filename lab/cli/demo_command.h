@@ -19,7 +19,8 @@ inline int run_demo() {
   fmt::print(stderr,
              "Sites with DSL, cellular and satellite channels join a real stack group and exchange traffic with the "
              "core.\nThe server that owns the most bundles is killed halfway. Then each promise is checked.\n\n");
-  return publish_report(run_scenario({.scenario_path = scenario_path}), {});
+  // Geneve shows the checker each packet's epoch.
+  return publish_report(run_scenario({.scenario_path = scenario_path, .core_port = CorePortKind::geneve}), {});
 }
 
 inline void add_demo_command(CLI::App& app, int& exit_status) {

@@ -18,7 +18,7 @@ inline void add_simulation_commands(CLI::App& app, int& exit_status) {
 
   CLI::App* simulate = app.add_subcommand("simulate", "Run a scenario in virtual time and check the promises");
   add_scenario_arguments(*simulate, *arguments);
-  add_html_option(*simulate, *arguments);
+  add_run_options(*simulate, *arguments);
   const auto thread_count =
       std::make_shared<size_t>(std::clamp(std::thread::hardware_concurrency(), 1U, max_default_thread_count));
   simulate->add_option("--jobs", *thread_count, "The number of threads for 10,000 sites or more")

@@ -2,6 +2,7 @@
 
 // The addresses inside a lab. Every lab has its own namespaces, so all labs use the same ones.
 
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <optional>
@@ -40,11 +41,20 @@ struct FabricHost {
     return IpAddress::from_ipv4(0x0a000001 + (static_cast<uint32_t>(role) << 8) + static_cast<uint32_t>(index));
   }
 
+  static FabricHost from_address(const IpAddress& address) {
+    const uint32_t offset = address.to_ipv4() - FabricHost().get_address().to_ipv4();
+    return {static_cast<Role>(offset >> 8), offset & 0xff};
+  }
+
   // Such as "server-0" or "core".
   [[nodiscard]] std::string get_name() const;
 
   friend std::strong_ordering operator<=>(const FabricHost&, const FabricHost&) = default;
 };
+
+inline std::array<uint8_t, 6> get_mac_address(FabricHost host) {
+  return {2, 0, 0, 0, static_cast<uint8_t>(host.role), static_cast<uint8_t>(host.index)};
+}
 
 inline constexpr FabricHost core_host{FabricHost::Role::core};
 inline constexpr FabricHost sites_host{FabricHost::Role::sites};

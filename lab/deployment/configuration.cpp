@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "lab/deployment/fabric.h"
+#include "lab/time_dilation/time_dilation.h"
 #include "ledger/etcd/member_tuning.h"
 
 namespace stackbond::lab {
@@ -26,6 +27,13 @@ std::string format_member_address(const DeploymentOptions& options, size_t membe
   const size_t server_count = options.servers.count;
   const IpAddress address = options.get_layout().list_ledger_members().at(member_index).get_address();
   return fmt::format("{}:{}", address.to_string(), base_port + (server_count < 3 ? 2 * member_index : 0));
+}
+
+// Go reads the kernel's clock without the C library, so etcd runs in real time, with longer timeouts.
+std::string dilate_etcd_flag(std::string flag) {
+  if (!flag.starts_with("--heartbeat-interval=") && !flag.starts_with("--election-timeout=")) return flag;
+  const size_t value_position = flag.find('=') + 1;
+  return flag.substr(0, value_position) + std::to_string(std::stoi(flag.substr(value_position)) * get_time_dilation());
 }
 
 std::string format_ledger_table(const DeploymentOptions& options) {
@@ -125,7 +133,7 @@ std::vector<std::string> make_etcd_arguments(const DeploymentOptions& options, s
                                      "--listen-peer-urls=" + peer_url,
                                      "--initial-advertise-peer-urls=" + peer_url,
                                      fmt::format("--initial-cluster={}", fmt::join(cluster, ","))};
-  arguments.insert(arguments.end(), etcd::member_flags.begin(), etcd::member_flags.end());
+  for (const char* flag : etcd::member_flags) arguments.push_back(dilate_etcd_flag(flag));
   // Five members on one machine would each start a Go scheduler thread per CPU, and those spin between requests.
   if (!options.listed_hosts) arguments.insert(arguments.begin(), {"env", "GOMAXPROCS=2", "GOGC=400"});
   return arguments;
@@ -148,7 +156,9 @@ fabric_mtu = {}
                      get_management_address(options, host).to_string(),
                      get_server_address(options, server_index, tunnel_port).to_string(), settings.get_worker_count(),
                      settings.max_bundles, settings.is_direct_return_enabled, settings.fabric_mtu) +
-         (options.namespace_prefix.empty() ? "" : "announce_device = \"sbannounce0\"\n") +
+         (options.namespace_prefix.empty() && !options.follows_server_routes()
+              ? ""
+              : "announce_device = \"sbannounce0\"\n") +
          format_optional_server_keys(settings, server_index) + format_monitoring_table(options, host) +
          format_ledger_table(options);
 }

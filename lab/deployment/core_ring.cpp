@@ -1,11 +1,11 @@
 #include "lab/deployment/core_ring.h"
 
 #include <core_ring.skel.h>
-#include <net/if.h>
 
 #include <atomic>
 
 #include "lab/deployment/address_plan.h"
+#include "lab/deployment/traffic_filter.h"
 #include "net/file_descriptor.h"
 
 namespace stackbond::lab {
@@ -25,15 +25,7 @@ CoreRing::CoreRing(const NetworkNamespace& core)
   };
   reader_.reset(ring_buffer__new(get_descriptor(), handle_record, this, nullptr));
   if (!reader_) throw_system_error("cannot map the core's ring");
-  // The filter ends with the namespace.
-  core.run_inside([&] {
-    bpf_tc_hook hook{
-        .sz = sizeof hook, .ifindex = static_cast<int>(if_nametoindex("eth0")), .attach_point = BPF_TC_INGRESS};
-    bpf_tc_opts filter{.sz = sizeof filter, .prog_fd = bpf_program__fd(object_->progs.sb_lab_receive)};
-    if (bpf_tc_hook_create(&hook) != 0 || bpf_tc_attach(&hook, &filter) != 0) {
-      throw_system_error("cannot attach the core's BPF program");
-    }
-  });
+  attach_traffic_filter(core, "eth0", BPF_TC_INGRESS, object_->progs.sb_lab_receive);
 }
 
 int CoreRing::get_descriptor() const { return bpf_map__fd(object_->maps.ring); }

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <linux/if_packet.h>
-
 #include <deque>
 
 #include "lab/deployment/deployment.h"
+#include "lab/deployment/frame_injector.h"
 #include "lab/deployment/interrupt_meter.h"
 #include "net/udp_sender.h"
 
@@ -34,11 +33,7 @@ class CoreSender {
   std::unique_ptr<UdpSocket> geneve_socket_;
   std::deque<UdpSender> geneve_senders_;
   // With plain IP.
-  FileDescriptor packet_socket_;
-  std::vector<sockaddr_ll> gateway_addresses_;
-  Bytes buffer_;
-  std::vector<iovec> vectors_;
-  std::vector<mmsghdr> messages_;
+  std::unique_ptr<FrameInjector> injector_;
 };
 
 }  // namespace stackbond::lab

@@ -82,6 +82,8 @@ void Deployment::access_ledger(const std::function<void(LedgerClient&)>& functio
   state_->group.access_ledger(function);
 }
 
+ZoneTraffic Deployment::get_zone_traffic() const { return state_->group.get_fabric().get_zone_traffic(); }
+
 CpuSeconds Deployment::get_cpu_seconds() const {
   const StackGroup& group = state_->group;
   CpuSeconds seconds;

@@ -68,6 +68,7 @@ class Deployment {
   // Calls `function` with a client of the ledger.
   void access_ledger(const std::function<void(LedgerClient&)>& function) const;
 
+  [[nodiscard]] ZoneTraffic get_zone_traffic() const;
   [[nodiscard]] CpuSeconds get_cpu_seconds() const;
   // Returns the highest resident size of each server's stackbond-server processes.
   [[nodiscard]] std::vector<size_t> get_peak_server_memory_bytes() const;

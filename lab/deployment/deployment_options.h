@@ -38,6 +38,8 @@ struct DeploymentOptions {
   std::optional<ListedHosts> listed_hosts;
 
   [[nodiscard]] size_t get_gateway_count() const { return servers.gateway_count.value_or(default_gateway_count); }
+  // The servers of a zone that is cut off still reach the sites, so the sites' router must obey their announcements.
+  [[nodiscard]] bool follows_server_routes() const { return servers.zones.count > 1 && !listed_hosts; }
   [[nodiscard]] HostLayout get_layout() const { return {servers.count, get_gateway_count(), servers.zones.count}; }
 };
 

@@ -47,6 +47,10 @@ void Fabric::create_links(const std::vector<FabricHost>& hosts) {
                                    fmt::join(get_mac_address(host), ":"), get_namespace(host).get_path().string()));
   }
   get_namespace(management_host).run_ip_commands(commands);
+  for (const FabricHost host : hosts) {
+    if (const auto zone = options_.get_layout().find_zone(host); zone && options_.servers.zones.count > 1)
+      zone_links_.try_emplace(*zone, get_namespace(management_host), *zone, options_.servers.zones);
+  }
 
   for (const FabricHost host : hosts) {
     // The early lookup finds only connected sockets, and stackbond has none.
@@ -55,7 +59,7 @@ void Fabric::create_links(const std::vector<FabricHost>& hosts) {
         {fmt::format("address add {}/16 dev eth0", format_ipv4(host)), "link set eth0 up"});
     route_sockets_.try_emplace(host, get_namespace(host), "eth0");
     for (const FabricHost peer : hosts) {
-      if (peer != host) set_neighbour(host, peer, get_mac_address(peer));
+      if (peer != host) set_neighbour(host, peer, get_next_hop(host, peer));
     }
   }
   route_sockets_.at(sites_host).set_neighbour(discard_host.get_address(), discard_mac_address);
@@ -135,6 +139,25 @@ void Fabric::set_core_route(const IpPrefix& prefix, std::optional<size_t> gatewa
                           IpAddress::parse(is_ipv4 ? core_ipv4_address : core_ipv6_address));
 }
 
+MacAddress Fabric::get_next_hop(FabricHost sender, FabricHost receiver) const {
+  const HostLayout layout = options_.get_layout();
+  if (!layout.is_between_zones(sender, receiver)) return get_mac_address(receiver);
+  return zone_links_.at(layout.find_zone(receiver).value_or(0)).get_mac_address();
+}
+
+void Fabric::set_zone_round_trip(Duration round_trip) {
+  for (auto& [zone, link] : zone_links_) link.set_round_trip(round_trip);
+}
+
+ZoneTraffic Fabric::get_zone_traffic() const {
+  ZoneTraffic traffic;
+  for (const auto& [zone, link] : zone_links_) {
+    traffic.byte_count += link.get_byte_count();
+    traffic.overflow_count += link.get_overflow_count();
+  }
+  return traffic;
+}
+
 // Only the core and the gateways exchange IPv6 packets.
 void Fabric::set_neighbour(FabricHost host, FabricHost peer, const MacAddress& mac_address) {
   RouteSocket& socket = route_sockets_.at(host);
@@ -152,7 +175,7 @@ void Fabric::set_blocked_pairs(const HostPairs& pairs) {
     }
   }
   for (const auto& [sender, receiver] : blocked_pairs_) {
-    set_neighbour(sender, receiver, get_mac_address(receiver));
+    set_neighbour(sender, receiver, get_next_hop(sender, receiver));
   }
   blocked_pairs_ = pairs;
 }

@@ -137,6 +137,7 @@ FaultEffects combine_fault_effects(std::span<const AppliedFault> faults, const H
         effects.blocked_pairs.emplace(core_host, get_gateway_host(fault.gateway_index));
       }
     }
+    if (fault.kind == FaultKind::zone_reroute) effects.zone_round_trip = fault.zone_round_trip;
     if (fault.is_zone_fault()) add_zone_fault(fault, layout, effects);
     if (fault.has_peers()) add_link_fault(applied, hosts, effects);
     for (const size_t index : applied.server_indexes) {

@@ -73,6 +73,8 @@ struct FaultEffects {
   HostPairs blocked_pairs;
   std::set<size_t> drained_server_indexes;
   std::vector<PacketFilter> filters;
+  // Replaces ZoneSettings::round_trip.
+  std::optional<Duration> zone_round_trip;
   // The core has none of these gateways' routes.
   std::set<size_t> unannounced_gateway_indexes;
 

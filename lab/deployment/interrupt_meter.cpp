@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "lab/deployment/interrupt_fields.h"
+#include "lab/time_dilation/time_dilation.h"
 #include "net/file_descriptor.h"
 
 namespace stackbond::lab {
@@ -26,7 +27,8 @@ void InterruptMeter::measure_interrupts(const std::function<void()>& send_packet
 double InterruptMeter::get_seconds() const {
   uint64_t nanoseconds = 0;
   for (auto& cpu : object_->bss->cpus) nanoseconds += std::atomic_ref(cpu[total_time_field]);
-  return static_cast<double>(nanoseconds) * 1e-9;
+  // The programs read the slowed clock, and CPU time is real.
+  return static_cast<double>(nanoseconds) * 1e-9 * get_time_dilation();
 }
 
 }  // namespace stackbond::lab

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "net/route_announcer.h"
+
 namespace stackbond::lab {
 namespace {
 
@@ -33,12 +35,16 @@ std::vector<std::string> RotationMonitor::get_failures() const {
 void RotationMonitor::monitor_servers(const std::stop_token& stop_token) {
   std::vector<bool> is_healthy(servers_.size(), true);
   std::deque<std::pair<TimePoint, std::vector<bool>>> future_rotations;
+  const bool follows_routes = group_.get_options().follows_server_routes();
   while (!stop_token.stop_requested()) {
     const TimePoint now = read_monotonic_clock();
     const std::vector<bool> was_healthy = is_healthy;
     for (size_t index = 0; index < servers_.size(); ++index) {
-      is_healthy[index] = check_health(index, was_healthy[index], now);
+      servers_[index].is_unreachable =
+          !group_.get_service(get_server_host(index)).is_running() || injector_.is_separated_from_sites(index);
+      if (!follows_routes) is_healthy[index] = check_health(index, was_healthy[index], now);
     }
+    if (follows_routes) is_healthy = select_announcing_servers(now);
     if (is_healthy != was_healthy) future_rotations.emplace_back(now + rotation_delay, is_healthy);
 
     if (!future_rotations.empty() && future_rotations.front().first <= now) {
@@ -51,10 +57,32 @@ void RotationMonitor::monitor_servers(const std::stop_token& stop_token) {
   }
 }
 
+std::vector<bool> RotationMonitor::select_announcing_servers(TimePoint now) {
+  uint8_t best_table_id = RouteAnnouncer::routing_table_id + 1;
+  for (size_t index = 0; index < servers_.size(); ++index) {
+    ServerState& server = servers_[index];
+    if (!server.tables)
+      server.tables = std::make_unique<RouteSocket>(group_.get_fabric().get_namespace(get_server_host(index)), "eth0");
+    if (now >= server.next_probe_time) {
+      server.next_probe_time = now + probe_interval;
+      server.best_table_id.reset();
+      for (const auto& [table_id, metric, prefix] : server.tables->list_routes()) {
+        if (table_id == RouteAnnouncer::routing_table_id || table_id == RouteAnnouncer::routing_table_id + 1)
+          server.best_table_id = std::min(table_id, server.best_table_id.value_or(table_id));
+      }
+    }
+    if (server.is_unreachable) server.best_table_id.reset();
+    best_table_id = std::min(best_table_id, server.best_table_id.value_or(best_table_id));
+  }
+  std::vector<bool> is_selected;
+  is_selected.reserve(servers_.size());
+  for (const ServerState& server : servers_) is_selected.push_back(server.best_table_id == best_table_id);
+  return is_selected;
+}
+
 bool RotationMonitor::check_health(size_t index, bool was_healthy, TimePoint now) {
   const FabricHost host = get_server_host(index);
   ServerState& server = servers_[index];
-  server.is_unreachable = !group_.get_service(host).is_running() || injector_.is_separated_from_sites(index);
   std::future<management::Response>& probe = server.probe;
   const bool has_response = probe.valid() && probe.wait_for(0s) == std::future_status::ready;
   const management::Response response = has_response ? probe.get() : management::Response();

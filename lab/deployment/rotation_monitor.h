@@ -25,11 +25,17 @@ class RotationMonitor {
     std::atomic<bool> is_unreachable = false;
     std::future<management::Response> probe;
     TimePoint next_probe_time;
+    // With DeploymentOptions::follows_server_routes(), these replace the probes.
+    std::unique_ptr<RouteSocket> tables;
+    std::optional<uint8_t> best_table_id;
   };
 
   void monitor_servers(const std::stop_token& stop_token);
   // A healthy server stays healthy while it is reachable and not draining. Any other must be reachable and ready.
   bool check_health(size_t index, bool was_healthy, TimePoint now);
+
+  // Returns the reachable servers that announce the most preferred route.
+  std::vector<bool> select_announcing_servers(TimePoint now);
 
   StackGroup& group_;
   const FaultInjector& injector_;

@@ -9,6 +9,7 @@
 #include "lab/deployment/files.h"
 #include "lab/deployment/lab_provisioning.h"
 #include "lab/deployment/ledger_rules.h"
+#include "lab/time_dilation/time_dilation.h"
 #include "ledger/etcd/etcd_store.h"
 #include "ledger/etcd/member_tuning.h"
 #include "monitoring/management_client.h"
@@ -22,12 +23,19 @@ constexpr Duration readiness_query_timeout = 250ms;
 
 Key generate_key() { return SystemRandom().generate_array<sizeof(Key)>(); }
 
-// Returns the last `cpu_count` CPUs that this thread may use.
-cpu_set_t select_cpus(size_t cpu_count) {
+// Returns the last `cpu_count` CPUs that this thread may use, before the last `skipped_count` if it has enough.
+cpu_set_t select_cpus(size_t cpu_count, size_t skipped_count) {
   cpu_set_t cpus;
   check_system_call(sched_getaffinity(0, sizeof cpus, &cpus), "sched_getaffinity");
-  for (size_t cpu = 0; static_cast<size_t>(CPU_COUNT(&cpus)) > cpu_count; ++cpu) CPU_CLR(cpu, &cpus);
+  const auto count_cpus = [&] { return static_cast<size_t>(CPU_COUNT(&cpus)); };
+  for (size_t cpu = 0; count_cpus() > cpu_count + skipped_count; ++cpu) CPU_CLR(cpu, &cpus);
+  for (size_t cpu = CPU_SETSIZE - 1; count_cpus() > cpu_count; --cpu) CPU_CLR(cpu, &cpus);
   return cpus;
+}
+
+// etcdctl has the real clock.
+std::string format_command_timeout(Duration timeout) {
+  return fmt::format("--command-timeout={}ms", timeout * get_time_dilation() / 1ms);
 }
 
 }  // namespace
@@ -89,7 +97,7 @@ void StackGroup::start_ledger() {
 
 bool StackGroup::is_ledger_ready() const {
   const std::string endpoints = fmt::format("--endpoints={}", fmt::join(list_ledger_endpoints(options_), ","));
-  return run_command({"etcdctl", "endpoint", "health", "--command-timeout=500ms", endpoints},
+  return run_command({"etcdctl", "endpoint", "health", format_command_timeout(500ms), endpoints},
                      &fabric_.get_namespace(management_host))
              .exit_status == 0;
 }
@@ -102,7 +110,9 @@ void StackGroup::start_daemon(FabricHost host, const std::string& config) {
       .arguments = {get_sibling_program(is_server ? "stackbond-server" : "stackbond-gateway"), "--config", config_path},
       .network_namespace = &fabric_.get_namespace(host),
       .output_path = options_.directory / (host.get_name() + ".log")};
-  if (is_server && options_.servers.cpu_count) process.cpu_set = select_cpus(*options_.servers.cpu_count);
+  const ServerSettings& settings = options_.servers;
+  if (const auto cpu_count = is_server ? settings.cpu_count : settings.gateway_cpu_count)
+    process.cpu_set = select_cpus(*cpu_count, is_server ? 0 : settings.cpu_count.value_or(0));
   daemons_.try_emplace(host, host.get_name(), std::move(process)).first->second.set_run_state(RunState::running);
 }
 
@@ -121,6 +131,7 @@ void StackGroup::wait_until_ready(const std::string& name, const std::function<b
 
 void StackGroup::apply_fault_effects(const FaultEffects& effects) {
   fabric_.set_blocked_pairs(effects.blocked_pairs);
+  fabric_.set_zone_round_trip(effects.zone_round_trip.value_or(options_.servers.zones.round_trip));
   core_router_.apply_fault_effects(effects);
   for (auto& [host, service] : daemons_) service.set_run_state(effects.get_state(host));
   const std::vector<FabricHost> hosts = options_.get_layout().list_ledger_members();
@@ -178,7 +189,7 @@ void StackGroup::access_ledger(const std::function<void(LedgerClient&)>& functio
 
 std::optional<FabricHost> StackGroup::find_ledger_leader() const {
   const std::vector<std::string> endpoints = list_ledger_endpoints(options_);
-  std::vector<std::string> arguments{"etcdctl", "endpoint", "status", "--write-out=json", "--command-timeout=1s"};
+  std::vector<std::string> arguments{"etcdctl", "endpoint", "status", "--write-out=json", format_command_timeout(1s)};
   for (size_t index = 0; index < endpoints.size(); ++index) {
     if (ledger_members_[index].is_running()) arguments.push_back("--endpoints=" + endpoints[index]);
   }

@@ -4,7 +4,10 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <bit>
 #include <latch>
+
+#include "lab/time_dilation/time_dilation.h"
 
 namespace stackbond::lab {
 namespace {
@@ -21,6 +24,12 @@ std::vector<Subscriber> provision_sites(const RunPlan& plan, Deployment& deploym
   return deployment.provision_sites(public_keys);
 }
 
+// Holds several hundred milliseconds of a thread's traffic, so that a thread that is late loses nothing.
+uint32_t choose_site_ring_size(const RunSizing& sizing) {
+  const double size = sizing.packet_rate / static_cast<double>(sizing.thread_count) * max_packet_size / 2;
+  return std::bit_ceil(static_cast<uint32_t>(std::clamp<double>(size, 16 << 20, 256 << 20)));
+}
+
 }  // namespace
 
 Generator::Generator(const RunPlan& plan, Deployment& deployment, const RunSizing& sizing,
@@ -28,6 +37,10 @@ Generator::Generator(const RunPlan& plan, Deployment& deployment, const RunSizin
     : environment_{plan, deployment, sizing, provision_sites(plan, deployment)} {
   if (deployment.get_options().core_port != CorePortKind::geneve) {
     environment_.interrupt_meter = std::make_unique<InterruptMeter>();
+  }
+  if (std::ranges::none_of(plan.scenario.faults, &Fault::is_filter_fault)) {
+    environment_.site_rings = std::make_unique<SiteRings>(deployment.get_namespace(sites_host), sizing.thread_count,
+                                                          choose_site_ring_size(sizing));
   }
   for (size_t index = 0; index < sizing.thread_count; ++index) shards_.emplace_back(environment_, index, add_sink());
 }
@@ -63,7 +76,7 @@ TimePoint Generator::start() {
     environment_.core_reader.read_packets(environment_.sizing.batch_interval / 2, token);
   }));
   prepared->wait();
-  const TimePoint start_time = read_monotonic_clock() + 100ms + sites_per_thread * 50us;
+  const TimePoint start_time = read_monotonic_clock() + 100ms + sites_per_thread * 50us / get_time_dilation();
   start_promise.set_value(start_time);
   return start_time;
 }
@@ -101,6 +114,7 @@ void Generator::add_to_report(std::span<const std::optional<uint64_t>> received_
       cores[index].sent_packet_count += shard.get_core_packet_counts()[index];
     }
   }
+  if (environment_.site_rings) shards.front().lost_datagram_count += environment_.site_rings->get_drop_count();
   add_generator_figures(shards, cores, received_counts, report);
 }
 

@@ -191,6 +191,8 @@ void Observer::add_to_report(Report& report) const {
                                 {"servers", applied.server_indexes},
                                 {"at_s", to_seconds(applied.effective_time - start_time_)}});
   }
+  if (const uint64_t count = deployment_.get_zone_traffic().overflow_count; count > 0)
+    report["invalid_reasons"].push_back(fmt::format("the links between the zones were too slow for {} frames", count));
   for (const std::string& failure : failures_) report["failures"].push_back(failure);
   for (const std::string& failure : deployment_.get_failures()) report["failures"].push_back(failure);
 }

@@ -9,6 +9,8 @@
 #include "lab/run/datagram_flood.h"
 #include "lab/run/generator.h"
 #include "lab/run/observer.h"
+#include "lab/run/thread_times.h"
+#include "lab/time_dilation/time_dilation.h"
 #include "lab/timeline/timeline.h"
 
 namespace stackbond::lab {
@@ -63,34 +65,51 @@ class ProgressLog {
   Duration drain_lag_{};
 };
 
-struct CpuUse {
+// Totals since the start, which are read after the warm-up and at the end of the traffic.
+struct UsageSample {
   CpuSeconds processes;
   // Of the deployment's CPU set, if it has one.
   double busy_seconds = 0;
   // The gateways' receive interrupts, which run on the generator's threads.
   double interrupt_seconds = 0;
-  // The rest of this process.
-  double generator_seconds = 0;
+  // Of this process, with those interrupts.
+  double lab_seconds = 0;
+  uint64_t cross_zone_bytes = 0;
+  ThreadTimes server_threads;
+  ThreadTimes gateway_threads;
 };
 
-// Waits for the end of the drain, and returns the CPU time between the warm-up and the end of the traffic.
-CpuUse wait_for_drain(const RunPlan& plan, const Deployment& deployment, const CpuList& deployment_cpus,
-                      Generator& generator, ProgressLog& progress) {
-  progress.wait_until(plan.scenario.warmup);
-  const CpuSeconds before = deployment.get_cpu_seconds();
-  const double busy_before = read_cpu_set_seconds(deployment_cpus).busy;
-  const double interrupts_before = generator.get_interrupt_seconds();
-  const double lab_before = read_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID);
-  progress.wait_until(plan.scenario.duration);
-  const double lab_seconds = read_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID) - lab_before;
-  const double interrupt_seconds = generator.get_interrupt_seconds() - interrupts_before;
-  const CpuSeconds after = deployment.get_cpu_seconds();
-  const double busy_after = read_cpu_set_seconds(deployment_cpus).busy;
-  progress.wait_until(plan.scenario.duration + drain_duration);
-  return {{after.servers - before.servers, after.gateways - before.gateways, after.ledger - before.ledger},
-          busy_after - busy_before,
-          interrupt_seconds,
-          lab_seconds - interrupt_seconds};
+UsageSample read_usage(const Deployment& deployment, const CpuList& deployment_cpus, const Generator& generator) {
+  return {deployment.get_cpu_seconds(),
+          read_cpu_set_seconds(deployment_cpus).busy,
+          generator.get_interrupt_seconds(),
+          read_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID),
+          deployment.get_zone_traffic().byte_count,
+          read_thread_times(deployment, FabricHost::Role::server),
+          read_thread_times(deployment, FabricHost::Role::gateway)};
+}
+
+double compute_deployment_seconds(const UsageSample& before, const UsageSample& after, bool isolates_cpus) {
+  const double busy_seconds = isolates_cpus ? after.busy_seconds - before.busy_seconds : 0;
+  return std::max(after.processes.get_total() - before.processes.get_total(), busy_seconds) + after.interrupt_seconds -
+         before.interrupt_seconds;
+}
+
+void add_cpu_figures(const Scenario& scenario, const UsageSample& before, const UsageSample& after, bool isolates_cpus,
+                     Report& report) {
+  Report& seconds = report["cpu_seconds"] = {{"servers", after.processes.servers - before.processes.servers},
+                                             {"gateways", after.processes.gateways - before.processes.gateways},
+                                             {"ledger", after.processes.ledger - before.processes.ledger}};
+  const double interrupt_seconds = after.interrupt_seconds - before.interrupt_seconds;
+  if (scenario.servers.core_port != CorePortKind::geneve) seconds["gateway_interrupts"] = interrupt_seconds;
+  if (isolates_cpus) seconds["cpu_set"] = after.busy_seconds - before.busy_seconds;
+  const double duration = to_seconds(scenario.duration - scenario.warmup);
+  report["busiest_thread_cpus"] = {
+      {"server", find_busiest_thread_seconds(before.server_threads, after.server_threads) / duration},
+      {"gateway", find_busiest_thread_seconds(before.gateway_threads, after.gateway_threads) / duration}};
+  const double gigabits = report["delivered_gbps"].get<double>() * duration;
+  const double generator_seconds = after.lab_seconds - before.lab_seconds - interrupt_seconds;
+  report["generator"]["cpu_seconds_per_gbit"] = gigabits > 0 ? Report(generator_seconds / gigabits) : Report();
 }
 
 // A late generator still has packets in flight at the end of the drain, which the counters would seem to omit.
@@ -104,20 +123,20 @@ void read_final_counters(ProgressLog& progress, Observer& observer) {
   }
 }
 
-// Geneve shows the checker more, so a run uses it unless the fabric would fragment it.
-CorePortKind choose_core_port(const ServerSettings& settings) {
+// A run measures what users get by default. Geneve needs room for its headers.
+void choose_network(std::optional<CorePortKind> core_port, ServerSettings& settings) {
+  settings.core_port = core_port.value_or(settings.core_port.value_or(CorePortKind::ip));
   if (settings.core_port == CorePortKind::tun) {
     throw std::invalid_argument(
         "run needs servers.core_port = \"ip\" or \"geneve\": a TUN gateway's host changes the packets' TTL");
   }
-  constexpr size_t min_geneve_mtu = max_packet_size + geneve_position_header_size + ipv4_and_udp_header_size;
-  return settings.core_port.value_or(settings.fabric_mtu < min_geneve_mtu ? CorePortKind::ip : CorePortKind::geneve);
+  if (settings.core_port == CorePortKind::ip && !settings.has_fabric_mtu) settings.fabric_mtu = max_packet_size;
 }
 
 Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* history) {
-  const CorePortKind core_port = choose_core_port(plan.scenario.servers);
+  const CorePortKind core_port = plan.scenario.servers.core_port.value_or(CorePortKind::ip);
   const CpuList cpus = list_usable_cpus();
-  RunSizing sizing = choose_sizing(plan, core_port, cpus.size());
+  RunSizing sizing = choose_sizing(plan, core_port, cpus.size(), get_time_dilation());
   sizing.thread_count = std::min(options.thread_count.value_or(sizing.thread_count), plan.sites.size());
   if (options.isolates_cpus || (sizing.thread_count >= large_thread_count && sizing.thread_count < cpus.size())) {
     sizing.cpu_sets = split_cpus(cpus, sizing.thread_count);
@@ -147,8 +166,11 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   Observer observer(plan, deployment, start_time, add_sink());
 
   ProgressLog progress(plan, deployment, generator, start_time);
-  const auto [cpu_seconds, busy_seconds, interrupt_seconds, generator_seconds] =
-      wait_for_drain(plan, deployment, sizing.cpu_sets.deployment, generator, progress);
+  progress.wait_until(plan.scenario.warmup);
+  const UsageSample before = read_usage(deployment, sizing.cpu_sets.deployment, generator);
+  progress.wait_until(plan.scenario.duration);
+  const UsageSample after = read_usage(deployment, sizing.cpu_sets.deployment, generator);
+  progress.wait_until(plan.scenario.duration + drain_duration);
   read_final_counters(progress, observer);
   std::this_thread::sleep_for(stop_delay);
   generator.stop();
@@ -156,21 +178,16 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   observer.record_observations();
 
   DeploymentMeasurements measurements = observer.get_measurements();
-  const double deployment_seconds =
-      std::max(cpu_seconds.get_total(), options.isolates_cpus ? busy_seconds : 0) + interrupt_seconds;
-  measurements.cpu_seconds = deployment_seconds;
+  measurements.cpu_seconds = compute_deployment_seconds(before, after, options.isolates_cpus);
+  if (servers.zones.count > 1) measurements.cross_zone_bytes = after.cross_zone_bytes - before.cross_zone_bytes;
   Report report = make_report(plan, checker.finish(), measurements);
-  report["cpu_seconds"] = {
-      {"servers", cpu_seconds.servers}, {"gateways", cpu_seconds.gateways}, {"ledger", cpu_seconds.ledger}};
+  report["time_dilation"] = get_time_dilation();
   report["core_port"] = get_name(core_port);
-  if (core_port != CorePortKind::geneve) report["cpu_seconds"]["gateway_interrupts"] = interrupt_seconds;
-  if (options.isolates_cpus) report["cpu_seconds"]["cpu_set"] = busy_seconds;
+  report["fabric_mtu"] = servers.fabric_mtu;
   observer.add_to_report(report);
   flood.add_to_report(report);
   generator.add_to_report(observer.get_core_packet_counts(), report);
-  const Report& efficiency = report["gbit_per_cpu_second"];
-  const double gigabits = efficiency.is_number() ? efficiency.get<double>() * deployment_seconds : 0;
-  report["generator"]["cpu_seconds_per_gbit"] = gigabits > 0 ? Report(generator_seconds / gigabits) : Report();
+  add_cpu_figures(plan.scenario, before, after, options.isolates_cpus, report);
   if (options.records_timeline) report["timeline"] = timeline.finish();
   return report;
 }
@@ -178,7 +195,9 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
 }  // namespace
 
 Report run_scenario(const RunOptions& options) {
-  const RunPlan plan = make_run_plan(load_scenario(options.scenario_path, options.overrides));
+  Scenario scenario = load_scenario(options.scenario_path, options.overrides);
+  choose_network(options.core_port, scenario.servers);
+  const RunPlan plan = make_run_plan(std::move(scenario));
   if (options.history_path.empty()) return run_plan(plan, options, nullptr);
   HistoryWriter history(options.history_path, options.scenario_path, options.overrides);
   Report report = run_plan(plan, options, &history);

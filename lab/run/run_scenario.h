@@ -10,6 +10,8 @@ namespace stackbond::lab {
 struct RunOptions {
   std::filesystem::path scenario_path;
   ScenarioOverrides overrides;
+  // Empty: that of the scenario, or plain IP.
+  std::optional<CorePortKind> core_port;
   // Empty: no history is written.
   std::filesystem::path history_path;
   // Keeps the keys, configuration files and logs of the deployment. Empty: they end with the run.

@@ -1,11 +1,11 @@
 #include "lab/run/shard.h"
 
 #include "base/prefetch.h"
+#include "lab/run/site_record.h"
 
 namespace stackbond::lab {
 namespace {
 
-constexpr uint16_t first_site_port = 20000;
 // Several hundred milliseconds of traffic, so that a thread that is late loses nothing.
 constexpr int socket_buffer_size = 256 << 20;
 
@@ -41,7 +41,15 @@ Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
       frame_socket_(open_frame_socket(environment.deployment.get_namespace(sites_host))),
       site_sender_(site_socket_, {.frame_socket = frame_socket_.get()}),
       core_sender_(environment.deployment, environment.interrupt_meter.get()) {
-  get_loop().add_descriptor(site_socket_.get_descriptor(), [this] { read_site_socket(); });
+  get_loop().add_descriptor(site_socket_.get_descriptor(), [this] {
+    receiver_.receive_batches(site_socket_, SIZE_MAX, std::bind_front(&Shard::handle_site_datagrams, this));
+  });
+  if (SiteRings* rings = environment.site_rings.get()) {
+    get_loop().add_descriptor(rings->get_descriptor(index), [this, rings, index] {
+      rings->read_datagrams(index,
+                            [this](auto datagrams) { handle_site_datagrams(datagrams, read_monotonic_clock()); });
+    });
+  }
   get_loop().add_descriptor(inbox_.get_descriptor(), [this] { read_inbox(); });
   for (size_t site_index = 0; site_index < environment.plan.sites.size(); ++site_index) {
     if (environment.thread_indexes[site_index] != index) continue;
@@ -55,16 +63,12 @@ void Shard::flush_output() {
   site_sender_.flush();
 }
 
-void Shard::read_site_socket() {
-  receiver_.receive_batches(site_socket_, SIZE_MAX, [this](std::span<const ReceivedDatagram> datagrams, TimePoint now) {
-    statistics_.received_datagram_count += datagrams.size();
-    run_prefetch_pipeline<Workload::prefetch_level_count>(
-        datagrams.size(), /*distance=*/3,
-        [&](size_t index, int level) { get_workload().prefetch_site(datagrams[index].path, level); },
-        [&](size_t index) {
-          get_workload().handle_site_datagram(datagrams[index].path, datagrams[index].payload, now);
-        });
-  });
+void Shard::handle_site_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now) {
+  statistics_.received_datagram_count += datagrams.size();
+  run_prefetch_pipeline<Workload::prefetch_level_count>(
+      datagrams.size(), /*distance=*/3,
+      [&](size_t index, int level) { get_workload().prefetch_site(datagrams[index].path, level); },
+      [&](size_t index) { get_workload().handle_site_datagram(datagrams[index].path, datagrams[index].payload, now); });
 }
 
 void Shard::read_inbox() {

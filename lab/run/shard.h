@@ -5,6 +5,7 @@
 #include "lab/deployment/core_sender.h"
 #include "lab/run/core_reader.h"
 #include "lab/run/generator_report.h"
+#include "lab/run/site_rings.h"
 #include "lab/run/sizing.h"
 #include "lab/run/workload_loop.h"
 #include "net/udp_receiver.h"
@@ -21,6 +22,8 @@ struct ShardEnvironment {
   std::vector<Subscriber> subscribers;
   std::vector<uint16_t> thread_indexes = assign_sites(plan, sizing.thread_count);
   CoreReader core_reader{deployment, subscribers, thread_indexes};
+  // Null if a fault filters packets with nftables.
+  std::unique_ptr<SiteRings> site_rings;
   // Without Geneve.
   std::unique_ptr<InterruptMeter> interrupt_meter;
 };
@@ -39,7 +42,7 @@ class Shard final : public WorkloadLoop {
   void send_core_packet(size_t site_index, ByteView packet) override;
   void flush_output() override;
 
-  void read_site_socket();
+  void handle_site_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now);
   void read_inbox();
 
   CoreInbox& inbox_;

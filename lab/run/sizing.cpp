@@ -55,32 +55,37 @@ size_t choose_gateway_count(const Scenario& scenario, double packet_rate, CorePo
   const double capacity =
       core_port == CorePortKind::geneve ? packet_rate_per_geneve_gateway : packet_rate_per_ip_gateway;
   const bool loses_gateway = std::ranges::any_of(scenario.faults, stops_gateway);
-  const double load = loses_gateway ? 1.5 * packet_rate : packet_rate;
-  const size_t count = std::max(divide_load(load, capacity, max_gateway_count),
-                                divide_load(slow_cpu_factor * load, capacity, cpu_count / 8));
+  const auto thread_count = static_cast<double>(scenario.servers.gateway_thread_count);
+  const double load = (loses_gateway ? 1.5 * packet_rate : packet_rate) / thread_count;
+  const size_t count =
+      std::max(divide_load(load, capacity, max_gateway_count),
+               divide_load(slow_cpu_factor * load, capacity, cpu_count / 8 / scenario.servers.gateway_thread_count));
   return std::min(count + (loses_gateway ? 1 : 0), max_gateway_count);
 }
 
 }  // namespace
 
-RunSizing choose_sizing(const RunPlan& plan, CorePortKind core_port, size_t cpu_count) {
+RunSizing choose_sizing(const RunPlan& plan, CorePortKind core_port, size_t cpu_count, int time_dilation) {
   double packet_rate = 0;
   for (const SitePlan& site : plan.sites) packet_rate += estimate_packet_rate(plan.scenario.traffic, site);
   const double generator_load = packet_rate + idle_datagram_rate * static_cast<double>(plan.sites.size());
   const double further_thread_rate =
       packet_rate_per_further_thread / (core_port == CorePortKind::geneve ? 1 : plain_ip_cost_factor);
-  const size_t ample_thread_count = large_thread_count + divide_load(generator_load, further_thread_rate, cpu_count);
+  // The generator's threads must keep up in real time, while the deployment is sized as if its clock were real.
+  const double real_load = generator_load / time_dilation;
+  const size_t dilated_cpu_count = cpu_count * time_dilation;
+  const size_t ample_thread_count = large_thread_count + divide_load(real_load, further_thread_rate, cpu_count);
   // At the limit of a machine, the deployment needs nearly as many CPUs as the generator.
   const size_t max_thread_count = std::min(cpu_count * 17 / 32, ample_thread_count);
   const double gateway_load = packet_rate * (max_thread_count < ample_thread_count ? full_machine_cost_factor : 1);
   const ServerSettings& servers = plan.scenario.servers;
   const double server_rate = packet_rate / static_cast<double>(servers.count);
-  return {.thread_count =
-              divide_load(generator_load, packet_rate_per_thread, std::min(max_thread_count, plan.sites.size())),
-          .gateway_count = choose_gateway_count(plan.scenario, gateway_load, core_port, cpu_count),
+  return {.thread_count = divide_load(real_load, packet_rate_per_thread, std::min(max_thread_count, plan.sites.size())),
+          .gateway_count = choose_gateway_count(plan.scenario, gateway_load, core_port, dilated_cpu_count),
           .worker_count = servers.worker_count.value_or(
-              divide_load(server_rate, packet_rate_per_worker, cpu_count / 2 / servers.count)),
-          .batch_interval = generator_load > packet_rate_per_thread ? 2ms : 50us};
+              divide_load(server_rate, packet_rate_per_worker, dilated_cpu_count / 2 / servers.count)),
+          .batch_interval = generator_load > packet_rate_per_thread ? 2ms : 50us,
+          .packet_rate = packet_rate};
 }
 
 // The groups with the busiest sites go first, and each gives its busiest site to the thread with the least load.

@@ -16,10 +16,12 @@ struct RunSizing {
   size_t worker_count = 1;
   // The shortest time between two iterations of a generator thread. It trades precision for larger batches.
   Duration batch_interval{};
+  // The inner packets per second of both directions.
+  double packet_rate = 0;
   CpuSets cpu_sets;
 };
 
-RunSizing choose_sizing(const RunPlan& plan, CorePortKind core_port, size_t cpu_count);
+RunSizing choose_sizing(const RunPlan& plan, CorePortKind core_port, size_t cpu_count, int time_dilation);
 // Returns the thread of each site, for WorkloadOptions::site_shards. The threads get equal packet rates.
 std::vector<uint16_t> assign_sites(const RunPlan& plan, size_t thread_count);
 

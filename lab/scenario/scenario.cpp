@@ -14,6 +14,7 @@ namespace stackbond::lab {
 namespace {
 
 constexpr double smallest_positive = 1e-9;
+constexpr double max_zone_round_trip_ms = 1000;
 // Keeps every sum of durations far from an overflow.
 constexpr Duration longest_duration = std::chrono::hours(24 * 365 * 10);
 
@@ -69,11 +70,13 @@ ServerSettings parse_servers(const ConfigValue& table, double scale) {
   servers.max_channels = parse_optional_count(table, "max_channels", 1, max_count);
   servers.max_buffer_mib = parse_optional_count(table, "max_buffer_mib", 1, 1 << 20);
   servers.cpu_count = parse_optional_count(table, "cpus", 1, 1024);
+  servers.gateway_cpu_count = parse_optional_count(table, "gateway_cpus", 1, 1024);
   if (const auto value = table.find("core_port"))
     servers.core_port = value->to_choice<CorePortKind>({"ip", "tun", "geneve"});
   servers.gateway_thread_count = parse_optional_count(table, "gateway_threads", 1, 16).value_or(1);
   servers.worker_count = parse_optional_count(table, "workers", 1, 64);
   servers.fabric_mtu = parse_optional_count(table, "fabric_mtu", 1500, 9000).value_or(servers.fabric_mtu);
+  servers.has_fabric_mtu = table.find("fabric_mtu").has_value();
   servers.gateway_count = parse_optional_count(table, "gateways", 1, 32);
   servers.shard_count = parse_optional_count(table, "shards", 1, 256);
   if (servers.shard_count && !std::has_single_bit(*servers.shard_count)) {
@@ -95,7 +98,7 @@ ServerSettings parse_servers(const ConfigValue& table, double scale) {
 ZoneSettings parse_zones(const ConfigValue& table, size_t server_count) {
   constexpr size_t max_zone_count = 32;
   return {.count = table.get("count").to_integer<size_t>(1, std::min(server_count, max_zone_count)),
-          .round_trip = parse_optional_duration(table, "round_trip_ms", 1ms, 1000),
+          .round_trip = parse_optional_duration(table, "round_trip_ms", 1ms, max_zone_round_trip_ms),
           .loss_percent = parse_optional_number(table, "loss_percent", 0, 50)};
 }
 
@@ -158,6 +161,18 @@ std::vector<PacketMixEntry> parse_packet_mix(const ConfigValue& value) {
   return mix;
 }
 
+std::vector<TrafficStep> parse_traffic_steps(const ConfigValue& traffic) {
+  std::vector<TrafficStep> steps;
+  if (const auto value = traffic.find("steps")) {
+    for (const ConfigValue& table : value->to_array()) {
+      steps.push_back({parse_duration(table.get("at_s"), 1s),
+                       {table.get("down_percent").to_number(0, 100), table.get("up_percent").to_number(0, 100)}});
+    }
+  }
+  std::ranges::stable_sort(steps, {}, &TrafficStep::start);
+  return steps;
+}
+
 TrafficModel parse_traffic(const ConfigValue& table, double rate_factor) {
   return {
       .rate_mbps = {table.get("down_mbps").to_number(0) * rate_factor, table.get("up_mbps").to_number(0) * rate_factor},
@@ -166,6 +181,7 @@ TrafficModel parse_traffic(const ConfigValue& table, double rate_factor) {
       .burst_on = parse_duration(table.get("burst_on_ms"), 1ms, smallest_positive),
       .burst_off = parse_duration(table.get("burst_off_ms"), 1ms),
       .packet_mix = {parse_packet_mix(table.get("down_packet_mix")), parse_packet_mix(table.get("up_packet_mix"))},
+      .steps = parse_traffic_steps(table),
       .interactive_sites_percent = table.get("interactive_sites_percent").to_number(0, 100),
       .interactive_packet_size = parse_packet_size(table.get("interactive_packet_bytes")),
       .interactive_interval = parse_duration(table.get("interactive_interval_ms"), 1ms, smallest_positive)};
@@ -262,7 +278,6 @@ void parse_peers(const ConfigValue& table, const Scenario& scenario, Fault& faul
 }
 
 void parse_zone_fault(const ConfigValue& table, size_t zone_count, Fault& fault) {
-  if (zone_count == 1) table.throw_error(fmt::format("{} needs a zones.count of at least 2", get_name(fault.kind)));
   const size_t max_index = has_ledger_zone(zone_count) ? zone_count : zone_count - 1;
   fault.zone_index = table.get("zone").to_integer<size_t>(0, max_index);
   if (fault.kind != FaultKind::zone_partition) return;
@@ -281,6 +296,8 @@ Fault parse_fault(const ConfigValue& table, const Scenario& scenario, double max
               .start = parse_duration(table.get("at_s"), 1s, 0, max_start_seconds)};
   if (const auto value = table.find("duration_s")) fault.duration = parse_duration(*value, 1s, smallest_positive);
   if (fault.is_filter_fault()) parse_filter_fault(table, scenario, fault);
+  if ((fault.is_zone_fault() || fault.kind == FaultKind::zone_reroute) && scenario.servers.zones.count == 1)
+    table.throw_error(fmt::format("{} needs a zones.count of at least 2", get_name(fault.kind)));
   if (fault.is_zone_fault()) {
     parse_zone_fault(table, scenario.servers.zones.count, fault);
   } else if (fault.is_server_fault()) {
@@ -294,6 +311,8 @@ Fault parse_fault(const ConfigValue& table, const Scenario& scenario, double max
   if (fault.has_peers()) parse_peers(table, scenario, fault);
   if (fault.kind == FaultKind::channel_slowdown) {
     fault.rate_percent = table.get("rate_percent").to_number(smallest_positive, 100);
+  } else if (fault.kind == FaultKind::zone_reroute) {
+    fault.zone_round_trip = parse_duration(table.get("round_trip_ms"), 1ms, 0, max_zone_round_trip_ms);
   } else if (fault.kind == FaultKind::site_power_loss) {
     fault.redial_window = parse_duration(table.get("redial_window_s"), 1s);
   } else if (fault.is_gateway_fault()) {
@@ -373,6 +392,8 @@ Scenario parse_file(const ConfigFile& file, const ScenarioOverrides& overrides) 
   }
   scenario.traffic = parse_traffic(root.get("traffic"), scenario.scale * scenario.traffic_scale);
   scenario.faults = parse_faults(root, scenario, to_seconds(scenario.duration));
+  for (const Fault& fault : scenario.faults)
+    scenario.servers.has_fabric_mtu |= fault.drop_rule.mtu_bytes >= max_packet_size;
   if (const auto table = root.find("flood")) scenario.flood = parse_flood(*table, scenario);
   file.reject_unknown_keys();
   for (const Direction direction : both_directions) check_offered_load(root, scenario, direction);

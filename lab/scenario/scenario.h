@@ -70,6 +70,12 @@ struct PacketMixEntry {
   double percent = 0;
 };
 
+// From `start` until the next step, the sites get this share of the packets of their bursts.
+struct TrafficStep {
+  Duration start{};
+  PerDirection<double> percent;
+};
+
 struct TrafficModel {
   PerDirection<double> rate_mbps;
   double zipf_exponent = 0;
@@ -77,6 +83,8 @@ struct TrafficModel {
   Duration burst_on{};
   Duration burst_off{};
   PerDirection<std::vector<PacketMixEntry>> packet_mix;
+  // Ordered by start time.
+  std::vector<TrafficStep> steps;
   double interactive_sites_percent = 0;
   size_t interactive_packet_size = 0;
   Duration interactive_interval{};
@@ -86,8 +94,8 @@ struct TrafficModel {
 
 STACKBOND_NAMED_ENUM(FaultKind, server_crash, server_pause, server_partition, channel_stall, channel_blackhole,
                      channel_slowdown, site_power_loss, ledger_stop, gateway_crash, server_drain, rolling_restart,
-                     rebalance, gateway_pause, gateway_partition, gateway_route_loss, fabric_loss, fabric_mtu_mismatch,
-                     port_block, zone_crash, zone_partition);
+                     rebalance, zone_reroute, gateway_pause, gateway_partition, gateway_route_loss, fabric_loss,
+                     fabric_mtu_mismatch, port_block, zone_crash, zone_partition);
 
 // The hosts that a fabric_loss, fabric_mtu_mismatch or port_block selects. `fabric` is every server and gateway.
 STACKBOND_NAMED_ENUM(FilterScope, servers, gateway, fabric);
@@ -156,6 +164,8 @@ struct Fault {
   std::vector<size_t> peer_zone_indexes;
   // The zone also loses its links to the sites and to the core.
   bool cuts_routers = false;
+  // zone_reroute, which selects no zone.
+  Duration zone_round_trip{};
 
   [[nodiscard]] bool is_zone_fault() const { return kind >= FaultKind::zone_crash; }
   [[nodiscard]] bool is_filter_fault() const { return kind >= FaultKind::fabric_loss && !is_zone_fault(); }
@@ -209,8 +219,9 @@ struct ServerSettings {
   // Empty: the default of stackbond-server.
   std::optional<size_t> max_channels;
   std::optional<size_t> max_buffer_mib;
-  // Confines all servers together to this many CPUs.
+  // These confine all servers together, and all gateways together, to this many CPUs.
   std::optional<size_t> cpu_count;
+  std::optional<size_t> gateway_cpu_count;
   // The seed bids of the first servers; the others bid "default".
   std::vector<std::string> seed_bids;
   // Empty: a run chooses the count from its packet rate, and the other commands use 1.
@@ -218,6 +229,8 @@ struct ServerSettings {
   bool is_direct_return_enabled = true;
   Publication publication = Publication::ecmp;
   size_t fabric_mtu = 9000;
+  // The file or one of its faults has chosen fabric_mtu. Otherwise a command may.
+  bool has_fabric_mtu = false;
   size_t gateway_thread_count = 1;
   // Empty: chosen by the command.
   std::optional<CorePortKind> core_port;

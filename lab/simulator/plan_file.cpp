@@ -35,7 +35,8 @@ STACKBOND_PLAN_FIELDS(TrafficModel, rate_mbps, zipf_exponent, site_cap_percent, 
 STACKBOND_PLAN_FIELDS(DropRule, loss_percent, mtu_bytes, ports, protocol);
 STACKBOND_PLAN_FIELDS(Fault, kind, start, duration, direction, server_selector, server_indexes, peers, peer_indexes,
                       group_index, profile_index, sites_percent, rate_percent, redial_window, gateway_index,
-                      filter_scope, drop_rule, restarts_gateways, zone_index, peer_zone_indexes, cuts_routers);
+                      filter_scope, drop_rule, restarts_gateways, zone_index, peer_zone_indexes, cuts_routers,
+                      zone_round_trip);
 STACKBOND_PLAN_FIELDS(ZoneSettings, count, round_trip, loss_percent);
 STACKBOND_PLAN_FIELDS(ServerSettings, count, max_bundles, max_channels, max_buffer_mib, seed_bids, worker_count,
                       is_direct_return_enabled, publication, fabric_mtu, gateway_count, shard_count, has_shared_hosts,

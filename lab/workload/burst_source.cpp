@@ -6,6 +6,8 @@ namespace stackbond::lab {
 
 BurstSource::BurstSource(const Scenario& scenario, Direction direction, const BurstPlan& plan, uint64_t seed)
     : mix_(scenario.traffic.packet_mix[direction]),
+      future_steps_(scenario.traffic.steps),
+      direction_(direction),
       random_(seed),
       mean_on_(to_seconds(scenario.traffic.burst_on)),
       mean_off_(to_seconds(plan.mean_off)),
@@ -18,7 +20,18 @@ BurstSource::BurstSource(const Scenario& scenario, Direction direction, const Bu
   } else if (random_.draw_uniform() * (mean_on_ + mean_off_) < mean_on_) {
     burst_end_time_ = random_.draw_exponential(mean_on_);
   }
-  plan_packet(random_.draw_uniform());
+  plan_offered_packet(random_.draw_uniform());
+}
+
+void BurstSource::plan_offered_packet(double missing_credit_share) {
+  plan_packet(missing_credit_share);
+  while (next_.time != Duration::max() && is_packet_omitted()) plan_packet(1);
+}
+
+bool BurstSource::is_packet_omitted() {
+  for (; !future_steps_.empty() && future_steps_.front().start <= next_.time; future_steps_ = future_steps_.subspan(1))
+    offered_percent_ = future_steps_.front().percent[direction_];
+  return offered_percent_ < 100 && random_.draw_uniform() * 100 >= offered_percent_;
 }
 
 void BurstSource::plan_packet(double missing_credit_share) {

@@ -21,14 +21,19 @@ class BurstSource {
   BurstSource(const Scenario& scenario, Direction direction, const BurstPlan& plan, uint64_t seed);
 
   [[nodiscard]] const PlannedPacket& get_next() const { return next_; }
-  void advance() { plan_packet(1); }
+  void advance() { plan_offered_packet(1); }
 
  private:
   // `missing_credit_share` is the part of the packet's size that the site has yet to earn.
+  void plan_offered_packet(double missing_credit_share);
   void plan_packet(double missing_credit_share);
+  [[nodiscard]] bool is_packet_omitted();
   void start_next_burst();
 
   std::span<const PacketMixEntry> mix_;
+  std::span<const TrafficStep> future_steps_;
+  Direction direction_;
+  double offered_percent_ = 100;
   RandomStream random_;
   PlannedPacket next_;
   // In seconds.

@@ -49,6 +49,37 @@ TEST_F(ReportTest, JudgesPlainIpPacketsByTheAgentsNumbersAndHasNullForTheirEpoch
   EXPECT_EQ(check_events({}, {.delivered_count = 3}), (Violations{{"sequence_order", 1}}));
 }
 
+TEST_F(ReportTest, NamesTheDeliveryRatioAndFailsBelowALimit) {
+  for (uint32_t id = 0; id < 3; ++id) offer_packet(Direction::down, id);
+  for (uint32_t id = 0; id < 2; ++id) deliver_downstream(id, id);
+  EXPECT_EQ(check_events({.delivered_count = 2, .lost_count = 1}), Violations{});
+  Report report = make_report(make_sample_plan(), findings_, {.cross_zone_bytes = 50});
+  EXPECT_EQ(report.at("cross_zone_byte_ratio"), 0.25);
+  EXPECT_TRUE(report.at("violations").at("resume_time").is_null());
+  require_delivery_ratio(0.66, report);
+  EXPECT_THAT(format_summary(report), HasSubstr("result: pass, 66.66% delivered down\n"));
+  require_delivery_ratio(0.67, report);
+  EXPECT_EQ(get_exit_status(report), 1);
+}
+
+TEST_F(ReportTest, CountsMovesAndTheSitesWithoutServiceAtTheEnd) {
+  const auto count_served_sites = [&] {
+    check_events();
+    const Report sites = make_report(make_sample_plan(), findings_, {}).at("sites");
+    return sites.at("total").get<int>() - sites.at("unserved").get<int>();
+  };
+  EXPECT_EQ(count_served_sites(), 1);
+  record_event(ResumptionRefused{RefusalReason::no_gateway});
+  EXPECT_EQ(count_served_sites(), 0);
+  record_event(TermStarted{{Epoch{2}}, ServerId{2}});
+  EXPECT_EQ(count_served_sites(), 1);
+  EXPECT_EQ(make_report(make_sample_plan(), findings_, {}).at("moved_bundle_count"), 1);
+  for (uint32_t id = 0; id < 6; ++id, time_ += 250ms) offer_packet(Direction::down, id);
+  EXPECT_EQ(count_served_sites(), 0);
+  deliver_downstream(5, 0);
+  EXPECT_EQ(count_served_sites(), 1);
+}
+
 TEST_F(ReportTest, GivesTheSameVerdictFromAHistoryFile) {
   const TemporaryDirectory directory;
   const std::filesystem::path scenario_path = directory / "scenario.toml";

@@ -130,7 +130,7 @@ TEST_F(StallCheck, ReportsTheShareOfLostInteractivePackets) {
 
 TEST(LightSiteLoss, CoversTheSitesWithinTheirFairShare) {
   Findings findings;
-  findings.site_deliveries = {{5, 500, 500}, {80, 8000, 2030}, {15, 1500, 1470}};
+  findings.site_deliveries.down = {{5, 500, 500}, {80, 8000, 2030}, {15, 1500, 1470}};
   EXPECT_EQ(make_report(make_sample_plan(), findings, {}).at("light_site_loss_ratio"), 0.015);
 }
 

@@ -78,6 +78,23 @@ TEST(BurstSource, OffersTheMeanRateInBurstsAtThePeakRate) {
   EXPECT_NEAR(paced_count / packet_count, 1 - 1135 * 2e-6 / 0.1, 0.005);
 }
 
+TEST(BurstSource, OffersTheShareOfEachTrafficStep) {
+  const std::string steps =
+      "steps = [{at_s = 20, down_percent = 0, up_percent = 100}, {at_s = 10, down_percent = 25, up_percent = 0}]";
+  const Scenario scenario = make_sample_plan({}, steps).scenario;
+  const auto count_packets = [&](Direction direction) {
+    std::array<double, 3> counts{};
+    for (BurstSource source(scenario, direction, {1e7, 1e7}, 1); source.get_next().time != Duration::max();
+         source.advance())
+      ++counts.at(source.get_next().time / 10s);
+    return counts;
+  };
+  const std::array<double, 3> down = count_packets(Direction::down);
+  EXPECT_THAT(down, ElementsAre(testing::Gt(10'000), testing::DoubleNear(down[0] / 4, 200), 0));
+  EXPECT_THAT(count_packets(Direction::up),
+              ElementsAre(testing::DoubleNear(62'500, 2), 0, testing::DoubleNear(62'500, 2)));
+}
+
 TEST(BurstSource, CarriesCreditAcrossBurstsThatAreShorterThanAPacket) {
   const Scenario scenario = make_sample_plan({{"duration_s = 30", "duration_s = 2000"}}).scenario;
   size_t packet_count = 0;
