@@ -56,6 +56,25 @@ void Agent::Impl::change_keys(const KeyPair& keys) {
   next_rejoin_time_ = distant_past;
 }
 
+void Agent::Impl::set_channel_policies(const std::vector<ChannelPolicy>& policies, TimePoint now) {
+  channels_.resize(std::max(channels_.size(), policies.size()), {.state = JoinState::unavailable});
+  options_.channel_policies.resize(channels_.size());
+  for (ChannelIndex index = 0; index < policies.size(); ++index) {
+    options_.channel_policies[index] = policies[index];
+    if (session_) session_->link.set_channel_policy(index, policies[index], now);
+  }
+}
+
+void Agent::Impl::set_link_options(const LinkOptions& options, TimePoint now) {
+  options_.link = options;
+  if (session_) session_->link.set_link_options(options, now);
+}
+
+void Agent::Impl::set_rationed_rate(uint32_t bytes_per_second) {
+  if (std::exchange(rationed_rate_, bytes_per_second) != bytes_per_second && session_)
+    session_->link.set_rationed_rate(bytes_per_second);
+}
+
 TimePoint Agent::Impl::poll(TimePoint now) {
   TimePoint deadline = no_deadline;
   if (session_)
@@ -114,6 +133,7 @@ void Agent::Impl::start_session(const NoiseResult& result, ByteView message, Ser
   session_ = std::make_unique<Session>(*this, *handshake_, now);
   handshake_.reset();
   session_->link.set_uncounted_packets(uncounted_packets_);
+  session_->link.set_rationed_rate(rationed_rate_);
   session_->response.assign(message.begin(), message.end());
   session_->keys = SessionKeys::from_handshake(result);
   session_->owner = owner;
@@ -219,6 +239,18 @@ UncountedPackets Agent::finish_counting() { return impl_->finish_counting(); }
 OwnerContact Agent::get_owner_contact() const { return impl_->get_owner_contact(); }
 
 void Agent::change_keys(const KeyPair& keys) { impl_->change_keys(keys); }
+
+void Agent::set_channel_policies(const std::vector<ChannelPolicy>& policies, TimePoint now) {
+  impl_->set_channel_policies(policies, now);
+}
+
+void Agent::set_link_options(const LinkOptions& options, TimePoint now) { impl_->set_link_options(options, now); }
+
+void Agent::set_rationed_rate(uint32_t bytes_per_second) { impl_->set_rationed_rate(bytes_per_second); }
+
+void Agent::send_status(Bytes document) { impl_->send_status(std::move(document)); }
+
+bool Agent::is_status_confirmed() const { return impl_->is_status_confirmed(); }
 
 TimePoint Agent::poll(TimePoint now) { return impl_->poll(now); }
 

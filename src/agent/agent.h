@@ -50,6 +50,8 @@ class AgentListener : public LinkListener {
   virtual void handle_resumption_refused(RefusalReason /*reason*/) {}
   // The group has accepted the keys of change_keys() for the running session.
   virtual void handle_keys_accepted() {}
+  // The owner has sent the encoding of SiteSettings.
+  virtual void handle_settings(ByteView /*document*/) {}
   // Undoes the latest request_new_port(). The new port still receives, like any earlier one.
   virtual void restore_previous_port(ChannelIndex /*channel*/) {}
 };
@@ -81,6 +83,12 @@ class Agent {
   void set_channel_transport(ChannelIndex channel, ChannelTransport transport, TimePoint now);
   // Uses `keys` from now on, and proves them to the owner without ending the session.
   void change_keys(const KeyPair& keys);
+  // These three apply at once, and to later sessions. A channel beyond the earlier ones is unavailable at first.
+  void set_channel_policies(const std::vector<ChannelPolicy>& policies, TimePoint now);
+  void set_link_options(const LinkOptions& options, TimePoint now);
+  void set_rationed_rate(uint32_t bytes_per_second);
+  // Sends the encoding of a SiteStatus to the owner of the current term, if there is one.
+  void send_status(Bytes document);
   // Call it before the first poll(), with the result of the previous agent's finish_counting().
   void set_uncounted_packets(const UncountedPackets& packets);
   // Drops the queued packets. It must be the last call.
@@ -93,6 +101,8 @@ class Agent {
   [[nodiscard]] std::optional<Term> get_term() const;
   // Returns whether stopping now would leave no upstream packet undelivered and uncounted.
   [[nodiscard]] bool is_settled() const;
+  // Returns whether there is a term, and its owner has every status that was sent in it.
+  [[nodiscard]] bool is_status_confirmed() const;
   [[nodiscard]] OwnerContact get_owner_contact() const;
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex channel) const;
   [[nodiscard]] const Counters<DropReason>& get_drop_counters() const;

@@ -42,6 +42,7 @@ std::optional<DropReason> Agent::Impl::dispatch_datagram(ChannelIndex index, con
   const ReceiveResult result = session_->link.handle_datagram(header, datagram, now);
   if (!result.drop_reason) accept_channel(index, now);
   has_answer_ = result.is_answer;
+  if (result.has_new_document) listener_.handle_settings(session_->link.get_peer_document());
   return result.drop_reason;
 }
 

@@ -30,6 +30,13 @@ class Agent::Impl {
   void set_channel_available(ChannelIndex index, bool is_available, TimePoint now);
   void set_channel_transport(ChannelIndex index, ChannelTransport transport, TimePoint now);
   void change_keys(const KeyPair& keys);
+  void set_channel_policies(const std::vector<ChannelPolicy>& policies, TimePoint now);
+  void set_link_options(const LinkOptions& options, TimePoint now);
+  void set_rationed_rate(uint32_t bytes_per_second);
+  void send_status(Bytes document) {
+    if (get_term()) session_->link.send_document(std::move(document));
+  }
+  [[nodiscard]] bool is_status_confirmed() const { return get_term() && !session_->link.has_unconfirmed_document(); }
   void set_uncounted_packets(const UncountedPackets& packets) { uncounted_packets_ = packets; }
   UncountedPackets finish_counting() { return session_ ? session_->link.finish_session() : uncounted_packets_; }
   TimePoint poll(TimePoint now);
@@ -159,6 +166,7 @@ class Agent::Impl {
   TimePoint confirmation_port_deadline_;
   // What the next session reports.
   UncountedPackets uncounted_packets_;
+  uint32_t rationed_rate_ = 0;
   // The result of the running handle_datagram().
   bool has_answer_ = false;
   Counters<DropReason> drops_;

@@ -47,6 +47,7 @@ void Directory::handle_update(const WatchUpdate& update) {
     gateway_records_.clear();
   }
   settings_.apply_update(group_prefix, update);
+  apply_profiles(update);
   for (const KeyValue& entry : update.entries) {
     highest_revision_ = std::max(highest_revision_, entry.revision);
     apply_maintenance(entry);
@@ -81,6 +82,16 @@ std::set<SocketAddress> Directory::list_gateway_threads() const {
     for (uint32_t index = 0; index < thread_count; ++index) addresses.insert(get_thread_address(*address, index));
   }
   return addresses;
+}
+
+void Directory::apply_profiles(const WatchUpdate& update) {
+  const auto is_profile = [](const KeyValue& entry) { return entry.key.starts_with(profile_prefix); };
+  if (!update.is_snapshot && std::ranges::none_of(update.entries, is_profile)) return;
+  auto profiles = std::make_shared<ProfileTable>(update.is_snapshot ? ProfileTable() : *profiles_);
+  for (const KeyValue& entry : update.entries) {
+    if (is_profile(entry)) apply_profile_entry(entry, *profiles);
+  }
+  profiles_ = std::move(profiles);
 }
 
 void Directory::apply_maintenance(const KeyValue& entry) {

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 #include <vector>
 
 #include "base/address.h"
 #include "group/control_context.h"
 #include "group/owner_placement.h"
+#include "ledger/profile_table.h"
 #include "ledger/records.pb.h"
 #include "ledger/settings_copy.h"
 #include "wire/outage_policy.h"
@@ -57,6 +59,8 @@ class Directory {
   [[nodiscard]] const Rebalance& get_rebalance() const { return rebalance_; }
   // Returns nothing until an operator has set one.
   [[nodiscard]] std::optional<OutagePolicy> get_outage_policy() const { return outage_policy_; }
+  // A change replaces the table.
+  [[nodiscard]] const std::shared_ptr<const ProfileTable>& get_profiles() const { return profiles_; }
   [[nodiscard]] const SettingsCopy& get_settings() const { return settings_; }
   // This copy has every change up to the returned revision.
   [[nodiscard]] Revision get_highest_revision() const { return highest_revision_; }
@@ -73,6 +77,7 @@ class Directory {
   void handle_update(const WatchUpdate& update);
   void apply_member(ServerId server_id, const KeyValue& entry);
   void apply_maintenance(const KeyValue& entry);
+  void apply_profiles(const WatchUpdate& update);
   void apply_shard(ShardId shard_id, const KeyValue& entry);
 
   std::map<ServerId, Member> members_;
@@ -87,6 +92,8 @@ class Directory {
   SettingsCopy settings_;
   Revision highest_revision_ = 0;
   std::optional<OutagePolicy> outage_policy_;
+  // Null until the directory is loaded.
+  std::shared_ptr<const ProfileTable> profiles_;
   size_t bidder_count_ = 0;
   bool is_loaded_ = false;
   bool has_changed_ = false;

@@ -36,6 +36,8 @@ std::vector<std::pair<const char*, std::string>> list_settings(const ledger::Bun
           {"routed_prefixes", fmt::format("{}", fmt::join(record.routed_prefixes(), ","))},
           {"down_mbps", format_rate(record.down_rate_kbps())},
           {"up_mbps", format_rate(record.up_rate_kbps())},
+          {"profile", record.profile()},
+          {"labels", fmt::format("{}", fmt::join(record.labels(), ";"))},
           {"suspended", record.is_suspended() ? "yes" : ""},
           {"token", !record.has_enrolment() ? ""
                     : record.enrolment().is_used()
@@ -74,15 +76,8 @@ std::vector<Transaction::Write> make_history_writes(BundleId id, const ledger::B
   const std::vector<std::string> details = describe_differences(previous, current);
   const bool is_removal = current.is_removed() && !previous.is_removed();
   if (details.empty() && !is_removal) return {};
-  provisioning::AuditRecord audit = make_audit_record(is_removal                ? "remove"
-                                                      : previous.name().empty() ? "add"
-                                                                                : "change",
-                                                      details, stamp);
-  audit.set_subscriber_id(to_underlying(id));
-  audit.set_subscriber_name(current.name());
-  std::vector<Transaction::Write> writes{
-      {fmt::format("{}{}/{}", audit_prefix, current.name(), make_key_suffix(stamp, "change", id)),
-       audit.SerializeAsString()}};
+  const char* const action = is_removal ? "remove" : previous.name().empty() ? "add" : "change";
+  std::vector writes{make_audit_write(current.name(), action, details, stamp, id)};
 
   provisioning::BindingEvent event;
   event.set_subscriber_id(to_underlying(id));
@@ -102,9 +97,12 @@ std::vector<Transaction::Write> make_history_writes(BundleId id, const ledger::B
 }
 
 Transaction::Write make_audit_write(std::string_view subject, const std::string& action,
-                                    const std::vector<std::string>& details, const ChangeStamp& stamp) {
-  return {fmt::format("{}{}/{}", audit_prefix, subject, make_key_suffix(stamp, "change", BundleId{})),
-          make_audit_record(action, details, stamp).SerializeAsString()};
+                                    const std::vector<std::string>& details, const ChangeStamp& stamp, BundleId id) {
+  provisioning::AuditRecord record = make_audit_record(action, details, stamp);
+  record.set_subscriber_id(to_underlying(id));
+  if (id != BundleId{}) record.set_subscriber_name(std::string(subject));
+  return {fmt::format("{}{}/{}", audit_prefix, subject, make_key_suffix(stamp, "change", id)),
+          record.SerializeAsString()};
 }
 
 }  // namespace stackbond

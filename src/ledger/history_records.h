@@ -26,6 +26,7 @@ inline constexpr std::string_view pool_subject = "+pools";
 inline constexpr std::string_view restore_subject = "+restores";
 inline constexpr std::string_view retention_subject = "+retention";
 inline constexpr std::string_view outage_policy_subject = "+outage_policy";
+inline constexpr std::string_view profile_subject = "+profiles";
 // Followed by a date. Each holds a UsageSnapshot.
 inline constexpr std::string_view usage_snapshot_prefix = "/stackbond/v1/history/usage_snapshots/";
 // Followed by "DATE/INDEX". Each holds a UsageChunk.
@@ -55,8 +56,9 @@ std::vector<std::string> list_active_bindings(const ledger::BundleRecord& record
 std::vector<Transaction::Write> make_history_writes(BundleId id, const ledger::BundleRecord& previous,
                                                     const ledger::BundleRecord& current, const ChangeStamp& stamp);
 
-// For a change that is not of one subscriber.
+// With an `id`, `subject` is the name of that subscriber.
 Transaction::Write make_audit_write(std::string_view subject, const std::string& action,
-                                    const std::vector<std::string>& details, const ChangeStamp& stamp);
+                                    const std::vector<std::string>& details, const ChangeStamp& stamp,
+                                    BundleId id = {});
 
 }  // namespace stackbond

@@ -1,17 +1,13 @@
 #pragma once
 
-// Settings that several programs' configuration files have. Each function throws ConfigError.
+// The shared settings beyond those of config_settings.h. Each function throws ConfigError.
 
 #include <string>
 
-#include "base/config_file.h"
-#include "base/time.h"
+#include "base/config_settings.h"
 #include "crypto/group_keyring.h"
 
 namespace stackbond {
-
-// Requires `version = 1`.
-void check_config_version(const ConfigValue& root);
 
 // Reads the key file whose path is `value`.
 Key read_configured_key(const ConfigValue& value);
@@ -19,14 +15,6 @@ GroupKeyring read_configured_keyring(const ConfigValue& value);
 
 // Rejects a wildcard address and port 0, which no peer could be told to use.
 SocketAddress read_specific_address(const ConfigValue& value);
-
-// Rejects address bits beyond the prefix length.
-IpPrefix read_route_prefix(const ConfigValue& value);
-
-Duration read_gap_timeout(const ConfigValue& value);
-Duration read_batch_delay(const ConfigValue& value);
-
-std::string read_interface_name(const ConfigValue& value);
 
 // Reads the name of a server or a gateway.
 std::string read_process_name(const ConfigValue& value);

@@ -1,1 +1,1 @@
-stackbond_add_library(provisioning . csv stackbond_backup stackbond_group stackbond_monitoring)
+stackbond_add_library(provisioning . csv stackbond_agent stackbond_backup stackbond_group stackbond_monitoring)

@@ -18,6 +18,7 @@ GroupRecords::GroupRecords(LedgerClient& client) {
     add_group_record(entry, member_prefix, members);
     add_group_record(entry, gateway_prefix, gateways);
     add_group_record(entry, shard_prefix, shards);
+    if (entry.key.starts_with(profile_prefix)) apply_profile_entry(entry, profiles);
     if (entry.key.starts_with(drained_gateway_prefix))
       drained_gateway_ids.insert(static_cast<GatewayId>(parse_key_id(entry.key).value_or(0)));
   }

@@ -3,12 +3,13 @@
 #include <map>
 #include <set>
 
+#include "ledger/profile_table.h"
 #include "provisioning/ledger_client.h"
 #include "provisioning/process_query.h"
 
 namespace stackbond {
 
-// The members, gateways and shards of the ledger at one time.
+// The members, gateways, shards and profiles of the ledger at one time.
 struct GroupRecords {
   GroupRecords() = default;
   explicit GroupRecords(LedgerClient& client);
@@ -26,6 +27,7 @@ struct GroupRecords {
   std::map<GatewayId, ledger::GatewayRecord> gateways;
   std::set<GatewayId> drained_gateway_ids;
   std::map<ShardId, ledger::ShardRecord> shards;
+  ProfileTable profiles;
 };
 
 }  // namespace stackbond

@@ -13,6 +13,7 @@
 #include "provisioning/commit_window.h"
 #include "provisioning/error_list.h"
 #include "provisioning/import_lock.h"
+#include "provisioning/profiles.h"
 #include "provisioning/provisioning_keys.h"
 #include "provisioning/record_editor.h"
 #include "provisioning/subscriber_stamps.h"
@@ -101,6 +102,8 @@ struct Task {
   std::optional<Transaction::Condition> pool_condition;
   // See ChangeResult::errors.
   std::string error;
+  // Set if the change assigns a profile.
+  std::optional<Transaction::Condition> profile_condition;
 
   [[nodiscard]] bool is_addition() const { return stored.bundle_revision == 0; }
   [[nodiscard]] bool needs_identifier() const { return is_addition() && reserved_id == BundleId{}; }
@@ -188,6 +191,9 @@ std::optional<AddressAllocator> plan_records(LedgerClient& client, std::vector<T
   if (binding_task_count > max_incremental_count) allocator->load_all_bindings();
   if (allocator) allocator->load_overlapping_routes(list_new_prefixes(tasks));
   ErrorList errors;
+  std::optional<ProfileAssigner> profiles;
+  if (std::ranges::any_of(tasks, [](const Task& task) { return !task.change->profile.value_or("").empty(); }))
+    profiles.emplace(client);
   const auto run_step = [&](Task& task, const auto& step) {
     if (!task.change->radius_state) return errors.run_check(task.change->origin, step);
     try {
@@ -209,6 +215,8 @@ std::optional<AddressAllocator> plan_records(LedgerClient& client, std::vector<T
     task.error.clear();
     run_step(task, [&] {
       task.make_editor().apply_settings();
+      if (profiles)
+        task.profile_condition = profiles->make_condition(task.stored.subscriber.record, task.result->record);
       if (allocator) task.make_editor().apply_fixed_address(*allocator);
     });
   }
@@ -244,6 +252,7 @@ std::optional<Transaction> make_transaction(const Task& task, const Transaction:
   transaction.writes.push_back(make_notice(task.result->id, task.result->record));
   add_history(transaction, *task.result, task.stored.subscriber.record, stamp);
   if (task.pool_condition) transaction.conditions.push_back(*task.pool_condition);
+  if (task.profile_condition) transaction.conditions.push_back(*task.profile_condition);
   if (task.needs_route_lock()) transaction.conditions.push_back(route_lock);
   if (!import_lock.is_held() && task.may_invalidate_import())
     transaction.conditions.push_back(ImportLock::make_free_condition());
@@ -368,15 +377,16 @@ std::optional<Subscriber> find_subscriber(LedgerClient& client, const std::strin
 std::vector<Subscriber> list_subscribers(LedgerClient& client, const SubscriberPage& page) {
   std::vector<Subscriber> subscribers;
   const auto add_subscriber = [&](BundleId id, ledger::BundleRecord record) {
-    if (subscribers.size() < page.max_count && (page.includes_removed || !record.is_removed()))
-      subscribers.push_back({id, std::move(record)});
+    const bool is_match = (page.includes_removed || !record.is_removed()) &&
+                          (!page.profile || *page.profile == record.profile()) && has_labels(record, page.labels);
+    if (is_match && subscribers.size() < page.max_count) subscribers.push_back({id, std::move(record)});
   };
   // Identifiers are consecutive, except for a large gap after a restore, so a small page is read by them.
   constexpr size_t max_incremental_count = 10'000;
   constexpr size_t keys_per_step = 256;
   uint32_t previous_id = to_underlying(page.previous_id);
   const uint32_t last_id = parse_identifier(client.read_keys({std::string(last_id_key)}).front());
-  for (bool is_dense = page.max_count <= max_incremental_count; is_dense;) {
+  for (bool is_dense = page.max_count <= max_incremental_count && !page.profile && page.labels.empty(); is_dense;) {
     if (previous_id >= last_id || subscribers.size() == page.max_count) return subscribers;
     std::vector<std::string> keys;
     while (previous_id < last_id && keys.size() < keys_per_step)

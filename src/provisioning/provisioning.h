@@ -55,6 +55,9 @@ struct SubscriberPage {
   // The page begins after this identifier.
   BundleId previous_id{};
   size_t max_count = SIZE_MAX;
+  // Only the subscribers with this profile, or with none if it is empty, and with these labels; see has_labels().
+  std::optional<std::string> profile;
+  Labels labels;
 };
 
 // Returns subscribers in the order of their identifiers. A small page takes time in proportion to its size.

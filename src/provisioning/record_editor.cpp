@@ -37,10 +37,21 @@ void RecordEditor::apply_settings() {
   if (down_rate != record_.down_rate_kbps() || up_rate != record_.up_rate_kbps()) notify_owner();
   record_.set_down_rate_kbps(down_rate);
   record_.set_up_rate_kbps(up_rate);
+  if (change_.profile && *change_.profile != record_.profile()) {
+    record_.set_profile(*change_.profile);
+    notify_owner();
+  }
+  if (change_.replaces_labels || !change_.labels.empty()) apply_labels();
   const bool is_suspended = change_.is_suspended.value_or(record_.is_suspended());
   if (is_suspended && !record_.is_suspended()) fence_owner(record_);
   record_.set_is_suspended(is_suspended);
   if (change_.ended_session_id == record_.session().id()) end_sessions(record_);
+}
+
+void RecordEditor::apply_labels() {
+  Labels labels = change_.labels;
+  if (!change_.replaces_labels) labels.merge(get_labels(record_));
+  set_labels(labels, record_);
 }
 
 void RecordEditor::apply_keys() {

@@ -16,7 +16,7 @@ class RecordEditor {
   RecordEditor(SubscriberChange change, BundleId id, const ledger::BundleRecord& stored_record,
                ledger::BundleRecord& record, std::vector<std::string>& new_bindings);
 
-  // The keys, the rate plan, the suspension and the RADIUS state.
+  // The keys, the rate plan, the profile, the labels, the suspension and the RADIUS state.
   void apply_settings();
   void apply_fixed_address(AddressAllocator& allocator);
   // Binds any free address to a subscriber that has none, and the routed prefixes.
@@ -24,6 +24,7 @@ class RecordEditor {
 
  private:
   void apply_keys();
+  void apply_labels();
   void apply_routed_prefixes(AddressAllocator& allocator);
   void set_address(const AddressBinding& binding);
   // Returns whether `binding` was in this subscriber's own quarantine, so that its key exists.

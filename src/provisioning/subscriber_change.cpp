@@ -12,6 +12,7 @@
 
 #include "crypto/primitives.h"
 #include "provisioning/address_pools.h"
+#include "provisioning/profiles.h"
 
 namespace stackbond {
 namespace {
@@ -42,7 +43,7 @@ bool is_plain_decimal(const std::string& text) {
 
 }  // namespace
 
-void validate_subscriber_name(const std::string& name) {
+void validate_name(std::string_view kind, const std::string& name) {
   const auto is_allowed = [](char character) {
     return absl::ascii_isalnum(character) || std::string_view("-_.:@").find(character) != std::string_view::npos;
   };
@@ -51,13 +52,15 @@ void validate_subscriber_name(const std::string& name) {
     return;
   }
   throw std::invalid_argument(fmt::format(
-      R"(invalid subscriber name {}: expected 1 to {} letters, digits and "-_.:@", beginning with a letter or a digit)",
+      R"(invalid {} name {}: expected 1 to {} letters, digits and "-_.:@", beginning with a letter or a digit)", kind,
       quote_input(name), max_name_size));
 }
 
 void validate_change(const SubscriberChange& change) {
   validate_subscriber_name(change.name);
   if (change.routed_prefixes) validate_routed_prefixes(*change.routed_prefixes);
+  if (change.profile && !change.profile->empty()) validate_profile_name(*change.profile);
+  validate_labels(change.labels);
 }
 
 std::string quote_input(const std::string& text) {

@@ -10,6 +10,7 @@
 #include "crypto/keys.h"
 #include "ledger/records.pb.h"
 #include "ledger/store.h"
+#include "provisioning/labels.h"
 
 namespace stackbond {
 
@@ -46,10 +47,17 @@ struct SubscriberChange {
   Transaction additions;
   // Where the change was read, such as "sites.csv:7". It begins error messages.
   std::string origin;
+  // An empty name removes the profile.
+  std::optional<std::string> profile;
+  // These change the subscriber's labels with their keys, and with `replaces_labels` remove all others.
+  Labels labels;
+  bool replaces_labels = false;
 };
 
-// Accepts 1 to 64 ASCII letters, digits and the characters "-_.:@", beginning with a letter or a digit.
-void validate_subscriber_name(const std::string& name);
+// Accepts 1 to 64 ASCII letters, digits and the characters "-_.:@", beginning with a letter or a digit. `kind` is
+// what has the name.
+void validate_name(std::string_view kind, const std::string& name);
+inline void validate_subscriber_name(const std::string& name) { validate_name("subscriber", name); }
 // Checks what can be checked without the ledger.
 void validate_change(const SubscriberChange& change);
 

@@ -11,6 +11,7 @@
 #include "provisioning/coa_override.h"
 #include "provisioning/csv.h"
 #include "provisioning/error_list.h"
+#include "provisioning/profiles.h"
 
 namespace stackbond {
 namespace {
@@ -40,7 +41,7 @@ bool parse_flag(const std::string& cell) {
   throw std::invalid_argument(fmt::format("invalid value {}: expected yes or no", quote_input(cell)));
 }
 
-constexpr std::array<Column, 9> columns{{
+constexpr std::array<Column, 11> columns{{
     {"name", [](const Subscriber& row) { return row.record.name(); },
      [](const std::string& cell, SubscriberChange& change) { change.name = cell; }},
     {"id", [](const Subscriber& row) { return std::to_string(to_underlying(row.id)); }, nullptr},
@@ -64,6 +65,13 @@ constexpr std::array<Column, 9> columns{{
      [](const std::string& cell, SubscriberChange& change) { change.up_rate_kbps = parse_optional_rate(cell); }},
     {"suspended", [](const Subscriber& row) { return std::string(row.record.is_suspended() ? "yes" : "no"); },
      [](const std::string& cell, SubscriberChange& change) { change.is_suspended = parse_flag(cell); }},
+    {"profile", [](const Subscriber& row) { return row.record.profile(); },
+     [](const std::string& cell, SubscriberChange& change) { change.profile = parse_profile_name(cell); }},
+    {"labels", [](const Subscriber& row) { return fmt::format("{}", fmt::join(row.record.labels(), ";")); },
+     [](const std::string& cell, SubscriberChange& change) {
+       change.labels = parse_label_list(cell);
+       change.replaces_labels = true;
+     }},
 }};
 
 std::string normalize_heading(const std::string& heading) {

@@ -41,6 +41,10 @@ void copy_setting(const ledger::BundleRecord& source, Setting setting, ledger::B
       return target.set_down_rate_kbps(source.down_rate_kbps());
     case Setting::up_rate:
       return target.set_up_rate_kbps(source.up_rate_kbps());
+    case Setting::profile:
+      return target.set_profile(source.profile());
+    case Setting::labels:
+      return target.mutable_labels()->CopyFrom(source.labels());
   }
 }
 

@@ -167,6 +167,21 @@ bool check_pools(const std::vector<MergedBundle>& bundles, std::set<ShardId> sha
   return unmatched_count == 0 && shard_ids.empty();
 }
 
+void warn_of_missing_profiles(const std::vector<MergedBundle>& bundles, const GroupSettings& settings,
+                              std::vector<std::string>& warnings) {
+  std::map<std::string, size_t> counts;
+  for (const MergedBundle& bundle : bundles) {
+    if (!bundle.record.is_removed() && !bundle.record.profile().empty()) ++counts[bundle.record.profile()];
+  }
+  for (const auto& [name, count] : counts) {
+    const auto setting = settings.find(std::string(profile_prefix) + name);
+    if (setting != settings.end() && !setting->second.is_deleted) continue;
+    warnings.push_back(fmt::format(
+        "{} subscribers have the missing profile {}: their routers keep their settings until it is set again", count,
+        name));
+  }
+}
+
 // Returns whether a gateway has reported on each of `shard_ids`.
 bool check_counters(const std::set<ShardId>& shard_ids, const GroupState& state, AccountMerge& accounts,
                     std::vector<std::string>& warnings) {
@@ -247,6 +262,7 @@ MergeResult merge_copies(CopySet& copies, const GroupState& state, uint64_t gene
       make_audit_write(restore_subject, "restore", {"backup_time=" + format_wall_time(stamp.earliest_time)}, stamp);
   write_entry({std::move(key), value.value_or("")});
 
+  warn_of_missing_profiles(bundles, settings, warnings);
   const bool has_all_counters = check_counters(shard_ids, state, copies.accounts, warnings);
   const bool has_all_pools = check_pools(bundles, shard_ids, pools, warnings);
   result.report.set_is_complete(state.is_complete && has_all_counters && has_all_pools);

@@ -50,7 +50,6 @@ void describe_measurements(const ChannelStatus& status, const ChannelRateMeter::
 
 void describe_channels(const OwnerLink& link, std::span<const std::optional<ChannelPath>, max_channel_count> paths,
                        const ChannelRateMeter& rate_meter, TimePoint now, management::OwnedBundle& description) {
-  description.set_agent_version(to_printable_text(link.get_agent_version()));
   const std::vector<ReportedChannel> report = parse_channel_report(link.get_channel_report());
   for (ChannelIndex index = 0; index < max_channel_count; ++index) {
     const ChannelStatus status = link.get_channel_status(index);

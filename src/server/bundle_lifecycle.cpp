@@ -4,6 +4,7 @@
 
 #include "base/timing.h"
 #include "ledger/keys.h"
+#include "ledger/quota_counts.h"
 #include "ledger/shard_notice.h"
 #include "ledger/subscriber_record.h"
 #include "server/session_admission.h"
@@ -15,6 +16,10 @@ namespace {
 constexpr Duration join_grace_period = 5 * timing::join_limit;
 
 RatePlan get_rate_plan(const ledger::BundleRecord& record) { return {record.down_rate_kbps(), record.up_rate_kbps()}; }
+
+SiteAssignment get_assignment(const ledger::BundleRecord& record) {
+  return {record.profile(), list_quota_counts(record)};
+}
 
 }  // namespace
 
@@ -220,6 +225,12 @@ void BundleLifecycle::handle_event(const BundleFlushed& /*event*/) {
   if (const auto* serving = std::get_if<Serving>(&state_)) state_ = Moving{serving->announcement};
 }
 
+void BundleLifecycle::handle_event(const QuotasReported& event) {
+  if (commit_ || !is_in_state<Serving>() || !environment_.context.has_quorum()) return;
+  ledger::BundleRecord proposed = versioned_.record;
+  if (merge_quota_counts(event.counts, environment_.create_stamp().time, proposed)) commit_record(std::move(proposed));
+}
+
 void BundleLifecycle::cancel_move() {
   if (const auto* moving = std::get_if<Moving>(&state_)) state_ = Serving{moving->announcement};
   environment_.post_command(id_, MoveBundle{id_, /*is_cancelled=*/true});
@@ -247,6 +258,8 @@ void BundleLifecycle::commit_record(ledger::BundleRecord record,
     std::ranges::move(make_history_writes(id_, versioned_.record, record, environment_.create_stamp()),
                       std::back_inserter(transaction.writes));
   }
+  if (const std::vector<std::string> alerts = list_quota_alerts(versioned_.record, record); !alerts.empty())
+    transaction.writes.push_back(make_audit_write(record.name(), "data cap", alerts, environment_.create_stamp(), id_));
   if (extra_condition) transaction.conditions.push_back(std::move(*extra_condition));
   // An award holds up a join or an orphan. A later commit delays at most the first packets of a restarted site.
   transaction.is_deferrable = !is_in_state<Awarded>();
@@ -259,6 +272,7 @@ void BundleLifecycle::handle_commit_result(const TransactionResult& result) {
   ControlContext& context = environment_.context;
   ledger::BundleRecord& record = versioned_.record;
   const RatePlan previous_plan = get_rate_plan(record);
+  const SiteAssignment previous_assignment = get_assignment(record);
   const bool is_new_session = result.is_applied && !record.has_session();
   const ledger::BundleRecord proposed = std::exchange(commit_, std::nullopt).value().proposed;
   versioned_.revision = result.is_applied ? result.revision : result.current[0].revision;
@@ -287,6 +301,8 @@ void BundleLifecycle::handle_commit_result(const TransactionResult& result) {
   // After a fence, the worker installs the new epoch without the plan of the previous one.
   if (const RatePlan plan = get_rate_plan(record); plan != previous_plan || (is_new_epoch && plan != RatePlan{}))
     environment_.post_command(id_, SetRatePlan{id_, plan});
+  if (SiteAssignment assignment = get_assignment(record); !is_new_epoch && assignment != previous_assignment)
+    environment_.post_command(id_, SetSiteAssignment{id_, std::move(assignment)});
   serve_waiting_requests();
 }
 
@@ -320,7 +336,7 @@ void BundleLifecycle::install_epoch(bool is_new_session) {
   environment_.post_command(
       id_, InstallBundle{id_, installed_epoch_, environment_.membership.get_incarnation(),
                          SessionId{record.session().id()}, *secret, get_addresses(record), ShardId(record.gateway_id()),
-                         std::move(handover), record.is_stall_move(), is_new_session});
+                         std::move(handover), record.is_stall_move(), is_new_session, get_assignment(record)});
 }
 
 }  // namespace stackbond

@@ -30,7 +30,7 @@ struct LifecycleEnvironment {
   std::function<bool(BundleId, Epoch)> report_lost_quorum;
   // Removes this server from the record of a bundle whose lifecycle ends.
   std::function<void(BundleId, VersionedRecord, bool is_resigned)> release_record;
-  // For the audit record of a completed key rotation.
+  // For the audit record of a completed key rotation, or of a data cap.
   std::function<ChangeStamp()> create_stamp;
   std::set<ShardId> reachable_shards;
   uint64_t last_commit_id = 0;
@@ -127,6 +127,7 @@ class BundleLifecycle {
   void handle_event(const BundleFenced& event);
   void handle_event(const BundleIdle& event);
   void handle_event(const BundleFlushed& event);
+  void handle_event(const QuotasReported& event);
 
  private:
   struct Commit {

@@ -15,6 +15,9 @@ constexpr size_t max_final_account_count = size_t{1} << 16;
 constexpr size_t record_prefetch_distance = 4;
 // One or two milliseconds of work, after which the worker reads its sockets again.
 constexpr size_t max_polled_bundle_count = 256;
+// Together these limit a worker to 16 commits of quota counts per second.
+constexpr Duration quota_check_interval = 4s;
+constexpr size_t max_quota_report_count = 64;
 
 template <typename Record>
 constexpr LinkAccess record_access = std::is_same_v<Record, trunk::DownstreamPacket> ? LinkAccess::enqueue
@@ -43,6 +46,20 @@ void BundleTable::check_ingress_servers() {
 void BundleTable::set_outage_policy(std::optional<OutagePolicy> policy, TimePoint now) {
   if (std::exchange(environment_.outage_policy, policy) == policy) return;
   for (OwnedBundle* bundle : list_bundles(std::nullopt)) bundle->announce_policies(now);
+}
+
+void BundleTable::set_profiles(const std::shared_ptr<const ProfileTable>& profiles) {
+  if (std::exchange(environment_.profiles, profiles) == profiles) return;
+  for (OwnedBundle* bundle : list_bundles(std::nullopt)) {
+    if (bundle->send_site_settings()) request_poll(bundle->get_id());
+  }
+}
+
+void BundleTable::report_quota_counts(TimePoint now) {
+  quota_check_time_ = now + quota_check_interval;
+  size_t report_count = 0;
+  for (auto slot = slots_.begin(); slot != slots_.end() && report_count < max_quota_report_count; ++slot)
+    report_count += slot->bundle && slot->bundle->report_quota_counts(now);
 }
 
 void BundleTable::install_bundle(const InstallBundle& installation, TimePoint now) {
@@ -133,6 +150,8 @@ TimePoint BundleTable::poll(TimePoint now) {
     entry->expiry_time = now + final_account_retention_time;
   while (!final_accounts_.empty() && final_accounts_.front().expiry_time <= now) final_accounts_.pop_front();
   if (now >= ingress_check_time_) check_ingress_servers();
+  // The worker's status wakes it often enough for this.
+  if (now >= quota_check_time_) report_quota_counts(now);
   deadlines_.remove_expired(now, [this](size_t index) { request_poll(static_cast<SlotIndex>(index)); });
   poll_due_bundles(now);
   return std::min({has_due_bundles() ? now : deadlines_.get_lower_bound(), ingress_check_time_, trunks_.poll(now)});

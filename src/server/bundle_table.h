@@ -25,6 +25,7 @@ class BundleTable {
   // Call it when the routes change. An idle channel would notice a failed ingress server only at its next keepalive.
   void schedule_ingress_check(TimePoint now);
   void set_outage_policy(std::optional<OutagePolicy> policy, TimePoint now);
+  void set_profiles(const std::shared_ptr<const ProfileTable>& profiles);
   void install_bundle(const InstallBundle& installation, TimePoint now);
   void remove_bundle(BundleId bundle_id);
   [[nodiscard]] OwnedBundle* find_bundle(BundleId bundle_id) const;
@@ -70,6 +71,7 @@ class BundleTable {
   void request_poll(SlotIndex index);
   void poll_due_bundles(TimePoint now);
   void check_ingress_servers();
+  void report_quota_counts(TimePoint now);
   bool handle_message(ByteView message);
 
   void handle_record_batches();
@@ -94,6 +96,7 @@ class BundleTable {
   // The arrival time of the trunk data being handled.
   TimePoint receive_time_;
   TimePoint ingress_check_time_ = no_deadline;
+  TimePoint quota_check_time_ = distant_past;
 };
 
 }  // namespace stackbond

@@ -162,6 +162,7 @@ class ControlPlane::Impl {
     table->shard_addresses = directory_.get_shard_addresses();
     table->gateway_threads = directory_.list_gateway_threads();
     table->outage_policy = directory_.get_outage_policy();
+    table->profiles = directory_.get_profiles();
     for (const auto& [server_id, member] : directory_.get_members()) {
       table->peers[server_id] = {member.tunnel_address, static_cast<uint16_t>(member.record.worker_count()),
                                  member.is_active()};
@@ -313,6 +314,7 @@ class ControlPlane::Impl {
   void handle_event(uint16_t /*worker_index*/, const BundleClaimed& event) { ownership_.handle_event(event); }
   void handle_event(uint16_t /*worker_index*/, const BundleFenced& event) { ownership_.handle_event(event); }
   void handle_event(uint16_t /*worker_index*/, const BundleIdle& event) { ownership_.handle_event(event); }
+  void handle_event(uint16_t /*worker_index*/, const QuotasReported& event) { ownership_.handle_event(event); }
   void handle_event(uint16_t /*worker_index*/, BundlesQueried event) { queries_.handle_event(std::move(event)); }
 
   void handle_event(uint16_t /*worker_index*/, BundleFlushed event) {

@@ -25,7 +25,7 @@ struct ControlEnvironment {
   RandomSource& random;
   // Passes a command to Worker::handle_command(), in order and without loss or blocking.
   std::function<void(uint16_t worker_index, WorkerCommand)> post_command;
-  // Only for the expiry and the audit record of an enrolment.
+  // Only for audit records, the expiry of an enrolment and the periods of data caps.
   std::function<WallTime()> read_wall_clock = stackbond::read_wall_clock;
   // Adds what only the daemon knows.
   std::function<void(management::ServerStatus&)> fill_host_status = [](management::ServerStatus&) {};

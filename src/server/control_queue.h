@@ -21,7 +21,9 @@ class ControlQueue {
 
   // Drops an event that only informs, or that recurs, while the control thread is behind.
   void post_event(WorkerEvent event) {
-    const bool is_droppable = std::holds_alternative<ChannelMoved>(event) || std::holds_alternative<BundleIdle>(event);
+    const bool is_droppable = std::holds_alternative<ChannelMoved>(event) ||
+                              std::holds_alternative<BundleIdle>(event) ||
+                              std::holds_alternative<QuotasReported>(event);
     if (is_droppable && get_backlog_size_() >= max_request_backlog / 2) return;
     if (std::holds_alternative<SiteRequestReceived>(event)) request_indexes_.push_back(posted_count_);
     ++posted_count_;

@@ -73,6 +73,18 @@ void OwnedBundle::announce_policies(TimePoint now) {
   if (link_) link_->announce_policies(rate_plan_.up_kbps, environment_.outage_policy, now);
 }
 
+void OwnedBundle::set_assignment(SiteAssignment assignment) {
+  site_.set_assignment(std::move(assignment));
+  send_site_settings();
+}
+
+bool OwnedBundle::report_quota_counts(TimePoint now) {
+  std::vector<QuotaCount> counts = link_ ? site_.take_unsaved_counts(*link_, now) : std::vector<QuotaCount>();
+  if (counts.empty()) return false;
+  environment_.post_event(QuotasReported{get_id(), get_epoch(), std::move(counts)});
+  return true;
+}
+
 void OwnedBundle::send_claim() {
   term_ = {get_epoch(), claim_count_++};
   write_bound_ = {};
@@ -164,6 +176,7 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
   link_->set_count_mark(make_count_mark(account_));
   set_rate_plan(rate_plan_, now);
   rate_meter_.emplace(now);
+  site_.start_term(now);
   acknowledge_packets(now);
   Bytes sealed_announcement = seal_announcement(announcement, get_session_secret());
   import_handover(std::exchange(installation_.handover, {}), sealed_announcement, now);
@@ -216,6 +229,10 @@ std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, cons
   const ReceiveResult result = link_->handle_datagram(header, datagram, now, is_oversized, queue_delay_ms * 1ms);
   std::optional<ChannelPath>& channel = channels_[header.channel];
   if (!result.drop_reason) ++datagram_count_;
+  if (result.has_new_document) {
+    site_.handle_status(*link_, now);
+    send_site_settings();
+  }
   if (result.drop_reason || (channel && !result.is_newest)) return result.drop_reason;
   if (channel && channel->ingress_id != ingress_id) release_slot(header.channel);
   if (channel && channel->path.remote != path.remote) {
@@ -394,10 +411,16 @@ void OwnedBundle::record_forwarded(SequenceNumber end) {
   forwarded_below_ = end;
 }
 
-management::OwnedBundle OwnedBundle::describe(TimePoint now) const {
+management::OwnedBundle OwnedBundle::describe_site(TimePoint now) const {
   management::OwnedBundle description;
   description.set_bundle_id(to_underlying(get_id()));
   description.set_epoch(to_underlying(get_epoch()));
+  if (link_) site_.describe(*link_, now, description);
+  return description;
+}
+
+management::OwnedBundle OwnedBundle::describe(TimePoint now) const {
+  management::OwnedBundle description = describe_site(now);
   Account account = account_;
   if (link_) account.merge_term(generation_, term_row_);
   if (!account.is_empty()) description.set_account(make_account_record(get_id(), account).SerializeAsString());

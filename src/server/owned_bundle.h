@@ -10,6 +10,7 @@
 #include "base/token_bucket.h"
 #include "multilink/owner_link.h"
 #include "server/channel_rate_meter.h"
+#include "server/managed_site.h"
 #include "server/site_transport.h"
 #include "server/trunk_client.h"
 #include "server/upstream_policer.h"
@@ -26,6 +27,7 @@ struct BundleEnvironment {
   // Frees a channel's slot at the ingress server.
   std::function<void(ServerId ingress_id, const ChannelHeader&)> release_slot;
   std::optional<OutagePolicy> outage_policy;
+  std::shared_ptr<const ProfileTable> profiles;
   // Bounds the copies of receipts for all of a worker's bundles, because overload makes every channel lossy.
   TokenBucket receipt_copy_budget{200us, 500};
 };
@@ -59,6 +61,10 @@ class OwnedBundle final : private LinkListener {
   void set_rate_plan(RatePlan plan, TimePoint now);
   // Tells the agent its upstream rate plan and the outage policy.
   void announce_policies(TimePoint now);
+  void set_assignment(SiteAssignment assignment);
+  // Each returns whether it has sent or posted anything.
+  bool send_site_settings() { return link_ && site_.send_settings(*link_, environment_.profiles.get()); }
+  bool report_quota_counts(TimePoint now);
 
   // Counts the upstream packets that wait in reassembly, unless the site sends them again in `next_session_id`.
   void end_session(SessionId next_session_id);
@@ -96,6 +102,8 @@ class OwnedBundle final : private LinkListener {
   // Has the agent probe each channel whose ingress server is no longer active. Returns false if there is none.
   bool probe_channels_without_ingress();
   [[nodiscard]] management::OwnedBundle describe(TimePoint now) const;
+  // Omits the channels and the counters.
+  [[nodiscard]] management::OwnedBundle describe_site(TimePoint now) const;
 
  private:
   // The steps that end a term without loss, for a planned move or for a new term at this owner.
@@ -210,6 +218,7 @@ class OwnedBundle final : private LinkListener {
   TimePoint term_start_time_;
   TimePoint flush_deadline_;
   std::optional<ChannelRateMeter> rate_meter_;
+  ManagedSite site_{installation_.assignment};
 };
 
 }  // namespace stackbond

@@ -83,6 +83,7 @@ class Worker::Impl {
     bundles_.set_trunk_addresses(command.table->shard_addresses, command.table->gateway_threads);
     bundles_.schedule_ingress_check(now);
     bundles_.set_outage_policy(command.table->outage_policy, now);
+    bundles_.set_profiles(command.table->profiles);
   }
 
   void handle_command(const InstallBundle& command, TimePoint now) { bundles_.install_bundle(command, now); }
@@ -106,6 +107,11 @@ class Worker::Impl {
     bundles_.request_poll(command.bundle_id);
   }
 
+  void handle_command(const SetSiteAssignment& command, TimePoint /*now*/) {
+    if (OwnedBundle* bundle = bundles_.find_bundle(command.bundle_id)) bundle->set_assignment(command.assignment);
+    bundles_.request_poll(command.bundle_id);
+  }
+
   void handle_command(const SendToSite& command, TimePoint /*now*/) {
     transport_.send_from_ingress(command.path, command.datagram);
   }
@@ -113,7 +119,8 @@ class Worker::Impl {
   void handle_command(const QueryBundles& command, TimePoint now) {
     BundlesQueried event{command.stream_id};
     for (const BundleId bundle_id : command.bundle_ids) {
-      if (const OwnedBundle* bundle = bundles_.find_bundle(bundle_id)) event.bundles.push_back(bundle->describe(now));
+      if (const OwnedBundle* bundle = bundles_.find_bundle(bundle_id))
+        event.bundles.push_back(command.describes_only_sites ? bundle->describe_site(now) : bundle->describe(now));
     }
     control_queue_.post_event(std::move(event));
   }

@@ -13,6 +13,7 @@
 #include "base/io.h"
 #include "base/thread_load.h"
 #include "crypto/keys.h"
+#include "ledger/profile_table.h"
 #include "wire/management.pb.h"
 #include "wire/outage_policy.h"
 #include "wire/reasons.h"
@@ -36,6 +37,7 @@ struct RoutingTable {
   std::set<SocketAddress> gateway_threads;
   // For the sites.
   std::optional<OutagePolicy> outage_policy;
+  std::shared_ptr<const ProfileTable> profiles;
 };
 
 struct UpdateRoutes {
@@ -48,6 +50,14 @@ struct RatePlan {
   uint32_t up_kbps = 0;
 
   friend bool operator==(const RatePlan&, const RatePlan&) = default;
+};
+
+// What a bundle's record has for the SiteSettings.
+struct SiteAssignment {
+  std::string profile_name;
+  std::vector<QuotaCount> saved_counts;
+
+  friend bool operator==(const SiteAssignment&, const SiteAssignment&) = default;
 };
 
 // The epoch is committed. The worker replaces any earlier state of the bundle and claims it at the gateway.
@@ -65,6 +75,7 @@ struct InstallBundle {
   bool is_stall_move = false;
   // The commit of `epoch` has created the session, so no other owner has served it.
   bool is_new_session = false;
+  SiteAssignment assignment;
 };
 
 // Starts or cancels the worker's part of a planned move. A started one ends in BundleFlushed.
@@ -77,6 +88,11 @@ struct MoveBundle {
 struct SetRatePlan {
   BundleId bundle_id{};
   RatePlan plan;
+};
+
+struct SetSiteAssignment {
+  BundleId bundle_id{};
+  SiteAssignment assignment;
 };
 
 struct RemoveBundle {
@@ -93,10 +109,11 @@ struct SendToSite {
 struct QueryBundles {
   StreamId stream_id{};
   std::vector<BundleId> bundle_ids;
+  bool describes_only_sites = false;
 };
 
-using WorkerCommand =
-    std::variant<UpdateRoutes, InstallBundle, SetRatePlan, RemoveBundle, MoveBundle, SendToSite, QueryBundles>;
+using WorkerCommand = std::variant<UpdateRoutes, InstallBundle, SetRatePlan, SetSiteAssignment, RemoveBundle,
+                                   MoveBundle, SendToSite, QueryBundles>;
 
 STACKBOND_NAMED_ENUM(WorkerCounter, site_datagrams_received, datagrams_forwarded, datagrams_sent_direct,
                      datagrams_relayed, channels_refused, cookie_challenges, trunk_disconnects);
@@ -164,12 +181,19 @@ struct ChannelMoved {
   SocketAddress site_address;
 };
 
+// The worker repeats it until the bundle's SiteAssignment has the counts.
+struct QuotasReported {
+  BundleId bundle_id{};
+  Epoch epoch{};
+  std::vector<QuotaCount> counts;
+};
+
 struct BundlesQueried {
   StreamId stream_id{};
   std::vector<management::OwnedBundle> bundles;
 };
 
 using WorkerEvent = std::variant<WorkerStatus, SiteRequestReceived, BundleClaimed, BundleFenced, BundleIdle,
-                                 BundleFlushed, ChannelMoved, BundlesQueried>;
+                                 BundleFlushed, ChannelMoved, QuotasReported, BundlesQueried>;
 
 }  // namespace stackbond

@@ -1,5 +1,6 @@
 #include "wire/site_documents.h"
 
+#include "base/config_settings.h"
 #include "base/utf8.h"
 #include "crypto/primitives.h"
 #include "wire/record_list.h"
@@ -10,8 +11,6 @@ namespace {
 using SettingsRecords = RecordList<SiteProfile, QuotaCount>;
 using StatusRecords = RecordList<AgentUptime, ProfileResult, ChannelDetails, QuotaStatus, Rationing>;
 
-constexpr size_t max_profile_name_size = 64;
-constexpr size_t max_interface_name_size = 15;
 constexpr size_t max_kind_size = 16;
 
 template <typename Records, typename Record>

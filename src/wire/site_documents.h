@@ -13,6 +13,7 @@
 
 namespace stackbond {
 
+inline constexpr size_t max_profile_name_size = 64;
 inline constexpr size_t max_profile_size = 4096;
 inline constexpr size_t max_carrier_size = 32;
 inline constexpr size_t max_profile_error_size = 200;

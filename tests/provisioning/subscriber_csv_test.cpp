@@ -60,11 +60,13 @@ TEST_F(SubscriberImport, ReadsASpreadsheetsFileAndItsOwnExport) {
       "b;{0};10.0.0.2;;100;20;yes;",
       {';', {"notes"}});
   const std::string exported = export_text();
-  EXPECT_EQ(exported,
-            fmt::format("name,id,public_key,next_public_key,address,routed_prefixes,down_mbps,up_mbps,suspended\n"
-                        "a,1,'{0},,10.0.0.3,192.0.2.0/28 2001:db8:1::/56,2.5,,no\n"
-                        "b,2,'{0},,10.0.0.2,,100,20,yes\n",
-                        key_text));
+  EXPECT_EQ(
+      exported,
+      fmt::format(
+          "name,id,public_key,next_public_key,address,routed_prefixes,down_mbps,up_mbps,suspended,profile,labels\n"
+          "a,1,'{0},,10.0.0.3,192.0.2.0/28 2001:db8:1::/56,2.5,,no,,\n"
+          "b,2,'{0},,10.0.0.2,,100,20,yes,,\n",
+          key_text));
   const Revision revision = store_.get_revision();
   EXPECT_THAT(import_text(exported), FieldsAre(testing::SizeIs(2), 0, 0, testing::IsEmpty(), testing::IsEmpty()));
   EXPECT_EQ(store_.get_revision(), revision);

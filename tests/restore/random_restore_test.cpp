@@ -8,6 +8,8 @@
 #include <random>
 
 #include "ctl/maintenance.h"
+#include "ledger/quota_counts.h"
+#include "provisioning/profiles.h"
 #include "provisioning/record_editor.h"
 #include "tests/restore/reference_model.h"
 #include "tests/restore/test_ledger.h"
@@ -18,6 +20,7 @@ namespace {
 constexpr int max_restore_count = 4;
 constexpr std::array candidate_pools{"100.64.0.0/29", "100.64.0.8/29", "100.64.0.0/28", "100.64.1.0/29"};
 constexpr std::array candidate_prefixes{"203.0.113.0/28", "203.0.113.16/28", "203.0.113.0/27", "2001:db8::/48"};
+constexpr std::array candidate_profiles{"lte", "2"};
 
 uint64_t read_environment_number(const char* name, uint64_t default_value) {
   const char* const text = std::getenv(name);
@@ -109,7 +112,7 @@ class RandomHistory {
     const ledger::BundleRecord record = ledger_.read_record(draw_element(state_.subscribers).first);
     if (record.is_removed()) return;
     SubscriberChange change{.name = record.name()};
-    switch (draw_index(10)) {
+    switch (draw_index(13)) {
       case 0:
         remove_subscriber(ledger_.get_client(), record.name());
         return;
@@ -135,6 +138,14 @@ class RandomHistory {
         break;
       case 8:
         change.enrolment.emplace().set_secret_hash(fmt::format("token-{}", command_count_));
+        break;
+      case 9:
+      case 10:
+        change.profile = draw_index(4) == 0 ? "" : draw_element(candidate_profiles);
+        break;
+      case 11:
+        change.labels[draw_index(2) == 0 ? "region" : "tier"] = std::string(draw_index(3), 'x');
+        change.replaces_labels = draw_index(4) == 0;
         break;
       default:
         toggle_coa(record, change);
@@ -166,6 +177,8 @@ class RandomHistory {
       };
       record.set_epoch(record.epoch() + 1);
       record.set_owner_id(1);
+      const auto today = std::chrono::floor<std::chrono::days>(ledger_.now).time_since_epoch().count();
+      merge_quota_counts({{"wan1", static_cast<uint32_t>(today), record.epoch(), 1000}}, ledger_.now, record);
       if (record.has_enrolment() && !record.enrolment().is_used() && draw_index(2) == 0) {
         complete_enrolment(record, to_byte_string(draw_key()));
         complete_settings({Setting::public_key, Setting::next_public_key, Setting::enrolment}, Setting::enrolment);
@@ -187,7 +200,7 @@ class RandomHistory {
       ledger_.get_store().write_key(key, record.SerializeAsString());
       record_change(key);
     };
-    switch (draw_index(9)) {
+    switch (draw_index(13)) {
       case 0:
       case 1:
         return add_random_pool();
@@ -217,12 +230,29 @@ class RandomHistory {
       case 7:
         set_server_drained(client, ServerId{id}, draw_index(2) == 0);
         return record_change(make_drain_key(ServerId{id}));
+      case 8:
+      case 9:
+      case 10:
+      case 11:
+        return change_profile();
       default: {
         ledger::OutagePolicyRecord policy;
         policy.set_fallback_delay_s(command_count_);
         write_record(std::string(outage_policy_key), policy);
       }
     }
+  }
+
+  void change_profile() {
+    const std::string name = draw_element(candidate_profiles);
+    const std::string key = std::string(profile_prefix) + name;
+    const std::string previous_value = describe_group_key(key);
+    if (draw_index(3) == 0) {
+      remove_profile(ledger_.get_client(), name);
+    } else {
+      set_profile(ledger_.get_client(), {name, fmt::format("batch_delay_ms = {}", draw_index(3))});
+    }
+    if (describe_group_key(key) != previous_value) state_.group[key] = {describe_group_key(key), {command_count_, 0}};
   }
 
   std::string describe_group_key(const std::string& key) {
@@ -280,6 +310,7 @@ class RandomHistory {
     check_values();
     check_indexes();
     check_epochs(restore);
+    check_quota_counts(restore);
     restored_last_id_ = std::stoul(ledger_.get_store().read_key(std::string(last_id_key)).value);
     EXPECT_GE(restored_last_id_, state_.last_id);
     state_.last_id = restored_last_id_;
@@ -356,6 +387,31 @@ class RandomHistory {
       for (const management::CachedRecord& cached : page.records())
         check_epoch(BundleId{cached.bundle_id()}, cached.record());
     }
+  }
+
+  // A count is no setting. It comes from the latest whole copy, and the site reports a higher one again.
+  void check_quota_counts(const MemoryRestore& restore) {
+    using Version = std::pair<uint64_t, uint32_t>;
+    std::map<BundleId, std::pair<Version, std::vector<QuotaCount>>> latest_counts;
+    const auto add_copy = [&](BundleId id, const GroupCopy& source, const std::string& value) {
+      const auto record = parse_ledger_record<ledger::BundleRecord>({.value = value});
+      const Version version{source.parse_lineage().generation(), record.epoch()};
+      if (!record.name().empty() && version >= latest_counts[id].first)
+        latest_counts[id] = {version, list_quota_counts(record)};
+    };
+    for (const LedgerCopy& copy : restore.ledgers) {
+      GroupCopy source;
+      for (const KeyValue& entry : copy.entries) source.entries[entry.key] = entry;
+      for (const KeyValue& entry : copy.entries) {
+        if (entry.key.starts_with(bundle_prefix)) add_copy(BundleId{*parse_key_id(entry.key)}, source, entry.value);
+      }
+    }
+    for (const management::RecordPage& page : restore.pages) {
+      const GroupCopy source = make_group_copy(page.settings());
+      for (const management::CachedRecord& cached : page.records())
+        add_copy(BundleId{cached.bundle_id()}, source, cached.revision() != 0 ? cached.record() : cached.notice());
+    }
+    for (const auto& [id, latest] : latest_counts) EXPECT_EQ(list_quota_counts(ledger_.read_record(id)), latest.second);
   }
 
   std::mt19937_64 random_;

@@ -92,6 +92,10 @@ std::string describe_setting(const ledger::BundleRecord& record, Setting setting
       return describe_number(coa_base.has_down_rate_kbps() ? coa_base.down_rate_kbps() : record.down_rate_kbps());
     case Setting::up_rate:
       return describe_number(record.up_rate_kbps());
+    case Setting::profile:
+      return record.profile();
+    case Setting::labels:
+      return absl::StrJoin(record.labels(), ";");
   }
   return "";
 }

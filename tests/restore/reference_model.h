@@ -23,7 +23,7 @@ using SubscriberState = std::map<Setting, Version>;
 // What the ledger or one copy of it knows.
 struct State {
   std::map<BundleId, SubscriberState> subscribers;
-  // Servers, gateways, drains and the outage policy by key. The value of a deleted one is empty.
+  // Servers, gateways, drains, profiles and the outage policy by key. The value of a deleted one is empty.
   std::map<std::string, Version> group;
   // The number of shards by IPv4 prefix, or an empty value after the pool's removal.
   std::map<std::string, Version> pools;

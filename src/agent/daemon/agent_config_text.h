@@ -23,4 +23,7 @@ struct AgentConfigValues {
 // Returns the text of an agent.toml. It holds no secret.
 std::string format_agent_config(const AgentConfigValues& values);
 
+// Returns `text` as a TOML string in one line.
+std::string quote_toml_string(const std::string& text);
+
 }  // namespace stackbond

@@ -5,6 +5,8 @@
 
 #include "agent/daemon/agent_status.h"
 #include "agent/daemon/delivery_pacer.h"
+#include "agent/daemon/interface_counter_reader.h"
+#include "agent/daemon/persistent_controller.h"
 #include "agent/daemon/policy_routing.h"
 #include "agent/daemon/server_resolver.h"
 #include "agent/daemon/site_routing.h"
@@ -31,28 +33,19 @@ constexpr Duration uplink_retry_interval = 250ms;
 constexpr Duration shutdown_timeout = 4s;
 constexpr Duration channel_report_interval = 250ms;
 
-class AgentDaemon final : private AgentListener {
+class AgentDaemon final : private AgentListener, private SiteHost {
  public:
   explicit AgentDaemon(const AgentConfig& config)
-      : config_(config),
-        site_interface_(config.device, config.routes),
-        site_routing_(config, site_interface_, read_monotonic_clock()),
-        resolver_(config.server, config.uplinks, loop_, [this] { refresh_uplinks(); }),
+      : controller_(config, read_monotonic_clock()),
+        site_interface_(config.device, config_.routes),
+        site_routing_(config_, site_interface_, read_monotonic_clock()),
+        resolver_(config.server, config_.uplinks, loop_, [this] { refresh_uplinks(); }),
         pool_(packet_pool_size),
-        agent_(config.options, pool_, *this, random_),
+        agent_(config_.options, pool_, *this, random_),
         status_socket_(loop_, config.device, [this] { return format_status(); }) {
-    const UplinkEnvironment environment{loop_,
-                                        receiver_,
-                                        random_,
-                                        resolver_.get_address_lists(),
-                                        std::bind_front(&Agent::handle_datagram, &agent_),
-                                        config.options.bundle_id,
-                                        std::bind_front(&Agent::set_channel_transport, &agent_)};
-    for (const UplinkConfig& uplink : config.uplinks) {
-      const auto channel = static_cast<ChannelIndex>(uplinks_.size());
-      uplinks_.emplace_back(channel, uplink, environment);
+    for (ChannelIndex channel = 0; channel < config_.uplinks.size(); ++channel)
       agent_.set_channel_available(channel, false, read_monotonic_clock());
-    }
+    configure_uplinks();
     resolver_.set_working_address_source([this] { return list_working_server_addresses(); });
     loop_.add_reader(site_interface_.get_device().get_descriptor(),
                      [this] { return read_site_packets(max_packets_per_iteration); });
@@ -63,7 +56,7 @@ class AgentDaemon final : private AgentListener {
     });
     loop_.add_descriptor(reload_signal_.get(), [this] { reload_private_key(); });
     if (config.has_policy_routing) {
-      policy_routing_.emplace(config, site_interface_.get_device().get_interface_index());
+      policy_routing_.emplace(config_, site_interface_.get_device().get_interface_index());
       loop_.add_descriptor(policy_routing_->get_descriptor(), [this] { policy_routing_->refresh_tables(); });
     }
   }
@@ -86,6 +79,22 @@ class AgentDaemon final : private AgentListener {
   }
 
  private:
+  void configure_uplinks() {
+    const UplinkEnvironment environment{loop_,
+                                        receiver_,
+                                        random_,
+                                        resolver_.get_address_lists(),
+                                        std::bind_front(&Agent::handle_datagram, &agent_),
+                                        config_.options.bundle_id,
+                                        std::bind_front(&Agent::set_channel_transport, &agent_)};
+    while (uplinks_.size() < config_.uplinks.size())
+      uplinks_.emplace_back(static_cast<ChannelIndex>(uplinks_.size()), UplinkConfig(), environment);
+    for (size_t index = 0; index < uplinks_.size(); ++index) {
+      uplinks_[index].set_config(index < config_.uplinks.size() ? config_.uplinks[index]
+                                                                : UplinkConfig{.closure = ChannelFailure::disabled});
+    }
+  }
+
   void settle_upstream_packets() {
     const TimePoint end_time = read_monotonic_clock() + shutdown_timeout;
     for (TimePoint deadline = poll_and_flush(); !agent_.is_settled(); deadline = poll_and_flush()) {
@@ -109,7 +118,7 @@ class AgentDaemon final : private AgentListener {
     session_status_.addresses = site_interface_.get_addresses();
     session_status_.lan_route = site_routing_.get_lan_route();
     session_status_.outage_record = site_routing_.get_outage_record();
-    return format_agent_status(config_, agent_, session_status_, uplinks_);
+    return format_agent_status(controller_.get_controller(), agent_, session_status_, uplinks_);
   }
 
   void report_channels(TimePoint now) {
@@ -161,7 +170,8 @@ class AgentDaemon final : private AgentListener {
         agent_.set_channel_available(channel, false, now);
         agent_.set_channel_available(channel, uplink.is_available(), now);
       }
-      if (!uplink.is_available()) next_refresh_time_ = now + uplink_retry_interval;
+      const bool is_enabled = index < config_.uplinks.size() && config_.uplinks[index].is_enabled();
+      if (is_enabled && !uplink.is_available()) next_refresh_time_ = now + uplink_retry_interval;
     }
   }
 
@@ -176,12 +186,13 @@ class AgentDaemon final : private AgentListener {
   }
 
   TimePoint poll_and_flush() {
+    const TimePoint controller_deadline = controller_.poll(agent_, *this, read_monotonic_clock());
     if (read_monotonic_clock() >= next_refresh_time_) refresh_uplinks();
     const TimePoint now = read_monotonic_clock();
     // The keepalives wake the loop often enough for this.
     if (now >= next_report_time_) report_channels(now);
     clear_ended_refusal();
-    TimePoint deadline = std::min({agent_.poll(now), resolver_.poll(now), next_refresh_time_});
+    TimePoint deadline = std::min({agent_.poll(now), resolver_.poll(now), next_refresh_time_, controller_deadline});
     deadline = std::min({deadline, pacer_.poll(now), site_routing_.poll(agent_.get_owner_contact(), now)});
     if (policy_routing_) {
       policy_routing_->set_fallback_enabled(site_routing_.get_lan_route() == LanRoute::uplink);
@@ -218,6 +229,26 @@ class AgentDaemon final : private AgentListener {
   void restore_previous_port(ChannelIndex channel) override { uplinks_[channel].restore_previous_port(); }
 
   [[nodiscard]] ByteView get_channel_report() const override { return channel_report_; }
+
+  void handle_settings(ByteView document) override { controller_.get_controller().handle_settings(document); }
+
+  void apply_config(const AgentConfig& /*config*/) override {
+    site_interface_.set_routes(config_.routes);
+    site_routing_.restore_configuration();
+    if (policy_routing_) policy_routing_->refresh_tables();
+    resolver_.set_uplinks(config_.uplinks);
+    configure_uplinks();
+    refresh_uplinks();
+    next_report_time_ = distant_past;
+  }
+
+  std::optional<InterfaceCounter> read_interface_counter(const std::string& interface) override {
+    return counter_reader_.read_counter(interface);
+  }
+
+  WallSeconds read_wall_clock() override {
+    return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  }
 
   void handle_session_started(const SubscriberAddresses& addresses) override {
     spdlog::info("a session has started");
@@ -281,7 +312,9 @@ class AgentDaemon final : private AgentListener {
       spdlog::warn("the bundle has no service, and its request for another owner was refused: {}", get_name(reason));
   }
 
-  const AgentConfig& config_;
+  PersistentController controller_;
+  // It changes in controller_.poll().
+  const AgentConfig& config_ = controller_.get_controller().get_config();
   EventLoop loop_{agent_batch_interval, unbatched_iteration_count};
   UdpReceiver receiver_;
   SystemRandom random_;
@@ -290,7 +323,9 @@ class AgentDaemon final : private AgentListener {
   TcpCoalescer coalescer_{std::bind_front(&TunDevice::write_packet, &site_interface_.get_device())};
   std::optional<PolicyRouting> policy_routing_;
   InterfaceMonitor interface_monitor_{InterfaceMonitor::Scope::with_routes};
+  InterfaceCounterReader counter_reader_;
   ServerResolver resolver_;
+  // The loop's handlers refer to the elements, so the uplink of a removed channel stays, and is disabled.
   std::deque<Uplink> uplinks_;
   TimePoint next_refresh_time_ = distant_past;
   Bytes channel_report_;

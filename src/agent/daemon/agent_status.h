@@ -4,6 +4,7 @@
 
 #include "agent/daemon/site_routing.h"
 #include "agent/daemon/uplink.h"
+#include "agent/site_controller.h"
 
 namespace stackbond {
 
@@ -28,7 +29,7 @@ Bytes assess_channels(const AgentConfig& config, const Agent& agent, const std::
                       SessionStatus& session);
 
 // Returns the JSON object of `stackbond-agent status`.
-std::string format_agent_status(const AgentConfig& config, const Agent& agent, const SessionStatus& session,
+std::string format_agent_status(const SiteController& controller, const Agent& agent, const SessionStatus& session,
                                 const std::deque<Uplink>& uplinks);
 
 }  // namespace stackbond

@@ -118,6 +118,7 @@ void ServerResolver::start_uplink_lookups(TimePoint now) {
   const std::set<IpAddress> name_servers = read_name_servers(resolver_paths_);
   for (size_t index = 0; index < uplinks_.size(); ++index) {
     const UplinkConfig& uplink = uplinks_[index];
+    if (!uplink.is_enabled()) continue;
     const UplinkState state = read_uplink_state(uplink);
     for (const IpAddress& address : name_servers) {
       if (std::ranges::count(state.addresses, address.is_ipv4(), &IpAddress::is_ipv4) == 0) continue;

@@ -30,6 +30,7 @@ class ServerResolver {
 
   // `source` returns the address of each channel that a server currently answers. Without it, no answer is confirmed.
   void set_working_address_source(AddressSource source) { list_working_addresses_ = std::move(source); }
+  void set_uplinks(std::vector<UplinkConfig> uplinks) { uplinks_ = std::move(uplinks); }
   [[nodiscard]] const AddressLists& get_address_lists() const { return book_.get_lists(); }
   // Call it after each iteration of the loop. Returns the next deadline.
   TimePoint poll(TimePoint now);

@@ -55,6 +55,15 @@ void SiteInterface::set_routes_enabled(bool are_enabled) {
   apply_to_prefixes(&Netlink::remove_route, std::exchange(installed_routes_, {}));
 }
 
+void SiteInterface::set_routes(std::vector<IpPrefix> routes) {
+  configured_routes_ = split_default_routes(std::move(routes));
+  std::vector<IpPrefix> former_routes = std::exchange(installed_routes_, {});
+  if (are_routes_enabled_) add_routes();
+  std::erase_if(former_routes,
+                [this](const IpPrefix& route) { return std::ranges::count(installed_routes_, route) > 0; });
+  apply_to_prefixes(&Netlink::remove_route, former_routes);
+}
+
 void SiteInterface::add_routes() {
   for (const IpPrefix& address : installed_addresses_) {
     std::ranges::copy_if(configured_routes_, std::back_inserter(installed_routes_),

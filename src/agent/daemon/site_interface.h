@@ -24,6 +24,8 @@ class SiteInterface {
   void remove_addresses();
   // The routes are enabled at first. While they are not, the device has only its addresses.
   void set_routes_enabled(bool are_enabled);
+  // Adds the new routes before it removes the others.
+  void set_routes(std::vector<IpPrefix> routes);
   // Adds again what another program has removed. It causes no notification if nothing is missing.
   void restore_configuration();
 

@@ -32,7 +32,8 @@ void remove_address_from_other_interfaces(const IpPrefix& address, unsigned excl
 SiteRouting::SiteRouting(const AgentConfig& config, SiteInterface& site_interface, TimePoint now)
     : config_(config),
       site_interface_(site_interface),
-      record_file_(config.state_path, config.options.bundle_id),
+      record_file_(load_outage_record(config.state_path, config.options.bundle_id),
+                   std::bind_front(save_outage_record, config.state_path, config.options.bundle_id)),
       timer_(record_file_.get_record(), now) {
   // The interface that has the previous prefix is unknown: lan_interface may have changed, and `enrol` writes none.
   // Without lan_interface, the subscriber's own prefix stays, because the administrator may have assigned it.
@@ -61,6 +62,8 @@ void SiteRouting::set_addresses(const std::optional<SubscriberAddresses>& addres
 void SiteRouting::restore_configuration() {
   set_forwarding_blocked(config_, lan_route_ != LanRoute::uplink, failure_log_);
   site_interface_.restore_configuration();
+  if (lan_interface_ != config_.lan_interface) change_lan_address(&Netlink::remove_address);
+  lan_interface_ = config_.lan_interface;
   update_lan_prefix();
   change_lan_address(&Netlink::add_address);
 }
@@ -76,8 +79,8 @@ void SiteRouting::update_lan_prefix() {
 }
 
 void SiteRouting::change_lan_address(void (Netlink::*operation)(unsigned, const IpPrefix&)) {
-  if (lan_prefix_ == 0 || config_.lan_interface.empty()) return;
-  const unsigned interface_index = if_nametoindex(config_.lan_interface.c_str());
+  if (lan_prefix_ == 0 || lan_interface_.empty()) return;
+  const unsigned interface_index = if_nametoindex(lan_interface_.c_str());
   if (interface_index == 0) return;
   failure_log_.run_step([&] { (Netlink().*operation)(interface_index, make_lan_address(lan_prefix_)); });
 }

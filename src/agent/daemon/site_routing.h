@@ -2,7 +2,8 @@
 
 #include "agent/daemon/agent_config.h"
 #include "agent/daemon/forwarding_block.h"
-#include "agent/daemon/outage_record_file.h"
+#include "agent/daemon/outage_timer.h"
+#include "agent/daemon/record_file.h"
 #include "agent/daemon/site_interface.h"
 
 namespace stackbond {
@@ -25,7 +26,8 @@ class SiteRouting {
   // Nothing means that the site has no session, or that its lease has expired.
   void set_addresses(const std::optional<SubscriberAddresses>& addresses, TimePoint now);
   void handle_refusal(RefusalReason reason, TimePoint now) { timer_.handle_refusal(reason, now); }
-  // Undoes the changes of other programs. Call it when an interface, an address, a route or a rule has changed.
+  // Undoes the changes of other programs, and applies those of `config`. Call it when an interface, an address, a
+  // route, a rule or `config` has changed.
   void restore_configuration();
   // Ends a fallback that `contact` has outdated. Call it before a packet is written to the device, because
   // reverse-path filtering drops the packet while the device has no routes.
@@ -46,10 +48,11 @@ class SiteRouting {
   const AgentConfig& config_;
   SiteInterface& site_interface_;
   FailureLog failure_log_;
-  OutageRecordFile record_file_;
+  RecordFile<OutageRecord> record_file_;
   OutageTimer timer_;
   // The IPv6 prefix on the LAN interface, or 0. At first it is what the previous agent may have left there.
   uint64_t lan_prefix_ = timer_.get_record().ipv6_prefix;
+  std::string lan_interface_ = config_.lan_interface;
   bool has_addresses_ = false;
   LanRoute lan_route_ = LanRoute::blocked;
 };

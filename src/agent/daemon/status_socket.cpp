@@ -45,6 +45,11 @@ std::string format_text(const Json& status) {
   } else if (status.at("state") == "dialing") {
     text += "  no server answers: check that UDP or TCP reaches the server, and that group_public_key is the group's\n";
   }
+  const Json profile = status.value("profile", Json::object());
+  if (get_text(profile, "name") != "-")
+    text += fmt::format("  profile: {}, version {}\n", get_text(profile, "name"), get_text(profile, "version"));
+  if (get_text(profile, "error") != "-")
+    text += fmt::format("  latest profile: {}: {}\n", get_text(profile, "last_result"), get_text(profile, "error"));
   const std::string fallback_delay = get_text(status, "fallback_after_s");
   text += fmt::format("  LAN traffic: {}\n  fallback to the uplinks: {}\n", get_text(status, "lan_route"),
                       fallback_delay == "-" ? "never" : "after " + fallback_delay + " s without service");
@@ -59,6 +64,13 @@ std::string format_text(const Json& status) {
                         channel.at("rtt_ms").get<double>(), channel.at("rate_mbps").get<double>(),
                         loss_percent.is_null() ? "-" : fmt::format("{:.1f}", loss_percent.get<double>()));
     text += channel.at("error").is_null() ? "\n" : fmt::format("  {}\n", get_text(channel, "error"));
+  }
+  for (const Json& channel : status.at("channels")) {
+    const Json quota = channel.value("quota", Json());
+    if (quota.is_null()) continue;
+    text += fmt::format("  data cap of {}: {:.3f} of {:g} GB, {}\n", get_text(channel, "uplink"),
+                        quota.at("used_bytes").get<double>() / 1e9, quota.at("quota_bytes").get<double>() / 1e9,
+                        get_text(quota, "state"));
   }
   return text;
 }

@@ -12,6 +12,10 @@ constexpr int socket_buffer_size = 2 << 20;
 // Longer than a fallback to TCP takes.
 constexpr Duration silence_warning_delay = 5s;
 
+UplinkState describe_closure(ChannelFailure closure) {
+  return {.failure = {closure, closure == ChannelFailure::disabled ? "it is disabled" : "its data cap is used up"}};
+}
+
 }  // namespace
 
 Uplink::Uplink(ChannelIndex channel, UplinkConfig config, UplinkEnvironment environment)
@@ -25,7 +29,7 @@ Uplink::Uplink(ChannelIndex channel, UplinkConfig config, UplinkEnvironment envi
                    std::bind_front(environment_.handle_datagram, channel)}) {}
 
 bool Uplink::refresh_state() {
-  UplinkState new_state = read_uplink_state(config_);
+  UplinkState new_state = config_.is_enabled() ? read_uplink_state(config_) : describe_closure(config_.closure);
   const bool was_available = is_available();
   const bool is_valid = was_available && is_port_valid(new_state);
   state_ = std::move(new_state);

@@ -36,6 +36,8 @@ class Uplink {
   Uplink(const Uplink&) = delete;
   Uplink& operator=(const Uplink&) = delete;
 
+  // The next refresh_state() applies it.
+  void set_config(UplinkConfig config) { config_ = std::move(config); }
   // Compares the socket with the state of the interface. Returns true if it opened, replaced or closed the socket.
   bool refresh_state();
   [[nodiscard]] bool is_available() const { return current_port_ != nullptr; }

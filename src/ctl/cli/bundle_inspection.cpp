@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "ctl/cli/diagnosis.h"
+#include "ctl/cli/site_description.h"
 #include "provisioning/saved_counters.h"
 
 namespace stackbond::ctl {
@@ -12,7 +13,6 @@ namespace {
 constexpr size_t max_epoch_count = 16;
 
 Json describe_channel(const management::Channel& channel, const GroupView& group) {
-  const auto to_nullable = [](const std::string& text) { return text.empty() ? Json() : Json(text); };
   return {{"index", channel.index()},
           {"interface", to_nullable(channel.interface_name())},
           {"state", channel.state()},
@@ -55,7 +55,6 @@ void add_owner_state(const management::Response& response, const GroupView& grou
   if (json["state"] == "active" && !bundle.channels().empty() && std::ranges::all_of(bundle.channels(), is_down))
     json["state"] = "disconnected";
   json["traffic"] = {{"down_mbps", down_mbps}, {"up_mbps", up_mbps}, {"queued_bytes", bundle.queued_bytes()}};
-  if (!bundle.agent_version().empty()) json["agent_version"] = bundle.agent_version();
   json["owner_utilization_percent"] = 100 * response.server().utilization();
 }
 
@@ -113,14 +112,18 @@ void query_servers(const Context& context, const GroupView& group, const Subscri
   request.set_history_bundle_id(to_underlying(subscriber.id));
   const std::vector<QueryTarget> targets = group.list_server_targets();
   const auto responses = run_exchanges(context, targets, make_exchange(request), report.warnings);
+  SiteView site{report.json["owner"].is_null() ? RolloutState::offline : RolloutState::unknown};
   for (size_t index = 0; index < targets.size(); ++index) {
     if (report.json["owner"] != targets[index].name) continue;
     if (!responses[index] && report.json["state"] == "active") report.json["state"] = "unknown";
     if (!responses[index]) continue;
     const auto& shard_ids = responses[index]->server().unreachable_shard_ids();
     report.json["owner_reaches_gateway"] = std::ranges::count(shard_ids, subscriber.record.gateway_id()) == 0;
-    if (!responses[index]->owned_bundles().empty()) add_owner_state(*responses[index], group, report.json);
+    if (responses[index]->owned_bundles().empty()) continue;
+    add_owner_state(*responses[index], group, report.json);
+    site = make_site_view(subscriber.record, group.profiles, responses[index]->owned_bundles(0));
   }
+  add_site_description(subscriber.record, site, report.json);
   report.json["epochs"] = merge_epochs(responses, group);
 }
 
@@ -186,7 +189,7 @@ HolderQueryResult query_bundle(const Context& context, const GroupView& group, c
   json["rate_plan"] = {{"down_mbps", describe_rate_limit(subscriber.record.down_rate_kbps())},
                        {"up_mbps", describe_rate_limit(subscriber.record.up_rate_kbps())}};
   for (const char* key : {"up", "down", "sequence_errors", "gateway_failovers", "shard_unattributed_packets", "traffic",
-                          "owner_utilization_percent", "has_core_path", "owner_reaches_gateway", "agent_version"})
+                          "owner_utilization_percent", "has_core_path", "owner_reaches_gateway"})
     json[key] = nullptr;
   json["channels"] = Json::array();
   json["gateway_outages"] = list_gateway_outages(group, subscriber.record);

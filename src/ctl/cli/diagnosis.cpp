@@ -120,8 +120,7 @@ Json find_throughput_limit(const Json& bundle) {
   }
   if (std::max(down_mbps, up_mbps) < idle_mbps) return make_finding("idle", "the bundle is idle");
   if (up_mbps > down_mbps) {
-    return make_finding(
-        "uploading", "the site sends {:.1f} Mbit/s upstream; its agent's status shows the upstream capacity", up_mbps);
+    return make_finding("uploading", "the site sends {:.1f} Mbit/s upstream", up_mbps);
   }
   return make_finding("not_limited", "the channels have room: the senders offer only {:.1f} Mbit/s downstream",
                       down_mbps);
@@ -136,6 +135,7 @@ std::string explain_failure(const std::string& failure) {
       {"socket_error", "the agent cannot open a socket on it"},
       {"no_answer", "its datagrams get no answer"},
       {"refused", "its server refuses it"},
+      {"over_quota", "its data cap is used up"},
       {"closed", "the agent has closed it"},
       {"site_silent", "nothing arrives from the site"}};
   const auto entry = explanations.find(failure);
@@ -145,6 +145,7 @@ std::string explain_failure(const std::string& failure) {
 void add_channel_findings(const Json& channel, Json& findings) {
   std::string name = "channel " + format_value(channel.at("index"));
   if (!channel.at("interface").is_null()) name += fmt::format(" ({})", format_value(channel.at("interface")));
+  if (channel.at("failure") == "disabled") return;
   if (!channel.at("failure").is_null()) {
     return findings.push_back(
         make_finding("channel_down", "{} is down: {}", name, explain_failure(channel.at("failure"))));
@@ -156,6 +157,11 @@ void add_channel_findings(const Json& channel, Json& findings) {
           make_finding("channel_down", "{} is stalled: its datagrams get no timely answer", name));
     return findings.push_back(make_finding("channel_down", "{} is {} and carries nothing", name,
                                            state == "joining" ? "still joining" : state));
+  }
+  if (channel.at("policy") == "rationed") {
+    findings.push_back(make_finding(
+        "data_cap", "{} is ahead of its data cap: it is used only while no other works, and then slows transfers",
+        name));
   }
   const double capacity_mbps = get_capacity_mbps(channel);
   if (get_number(channel, "rate_mbps") > 0 && capacity_mbps < degraded_share * get_number(channel, "peak_mbps")) {

@@ -34,6 +34,8 @@ Json GroupView::describe_bundle(const Subscriber& subscriber) const {
   const ledger::MemberRecord* owner = find_owner(subscriber.record);
   Json json = describe_subscriber(subscriber);
   json["routed_prefixes"] = subscriber.record.routed_prefixes();
+  json["profile"] = to_nullable(subscriber.record.profile());
+  json["labels"] = get_labels(subscriber.record);
   json["state"] = get_bundle_state(subscriber);
   json["owner"] = owner != nullptr ? Json(owner->name()) : Json();
   json["epoch"] = subscriber.record.epoch();

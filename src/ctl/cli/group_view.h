@@ -17,7 +17,8 @@ namespace stackbond::ctl {
 struct GroupView : GroupRecords {
   using GroupRecords::GroupRecords;
 
-  // Returns the keys of describe_subscriber(), and "routed_prefixes", "state", "owner" and "epoch".
+  // Returns the keys of describe_subscriber(), and "routed_prefixes", "profile", "labels", "state", "owner" and
+  // "epoch".
   [[nodiscard]] Json describe_bundle(const Subscriber& subscriber) const;
   // Returns the name of a BundleState. An active bundle is "unknown" if its owner has not answered, and "disconnected"
   // if its site is silent.

@@ -13,6 +13,7 @@
 #include "ctl/cli/ledger_commands.h"
 #include "ctl/cli/maintenance_commands.h"
 #include "ctl/cli/outage_policy_commands.h"
+#include "ctl/cli/profile_commands.h"
 #include "ctl/cli/provisioning_commands.h"
 #include "ctl/cli/radius_commands.h"
 #include "ctl/cli/setup_commands.h"
@@ -60,6 +61,7 @@ class CommandLine {
                          host);
     add_outage_policy_commands(
         add_group("outage-policy", "Choose whether sites without service use their uplinks directly"), host);
+    add_profile_commands(add_group("profile", "Manage the settings of site routers"), host);
     add_radius_commands(add_group("radius", "Inspect the connection to RADIUS"), host);
     add_inspection_commands(app_, add_group("show", "Inspect the running group"), host);
     add_maintenance_commands();

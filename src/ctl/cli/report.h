@@ -18,6 +18,9 @@ struct Report {
   std::string error;
 };
 
+// Returns null for an empty text.
+inline Json to_nullable(const std::string& text) { return text.empty() ? Json() : Json(text); }
+
 // Returns a string without quotes, a number, "yes" or "no", or "-" for null.
 std::string format_value(const Json& value);
 

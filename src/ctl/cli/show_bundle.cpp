@@ -4,6 +4,7 @@
 #include "ctl/cli/channel_history.h"
 #include "ctl/cli/process_list.h"
 #include "ctl/cli/show_commands.h"
+#include "ctl/cli/site_description.h"
 
 namespace stackbond::ctl {
 namespace {
@@ -57,21 +58,20 @@ std::string format_bundle(const Json& bundle) {
   const auto get_text = [&bundle](const char* key) { return format_value(bundle[key]); };
   std::string text = fmt::format(
       "bundle {} (id {}): {}\n{}"
-      "  owner: {}, epoch {}, gateway {}\n"
-      "  agent version: {}\n"
+      "  owner: {}, epoch {}, gateway {}\n{}"
       "  address: {}, IPv6 prefix {}\n{}"
       "  packets up: {}\n"
       "  packets down: {}\n",
       get_text("name"), get_text("id"), get_text("state"), format_diagnosis(bundle["diagnosis"]), get_text("owner"),
-      get_text("epoch"), get_text("gateway"), bundle["agent_version"].is_null() ? "unknown" : get_text("agent_version"),
-      get_text("address"), get_text("ipv6_prefix"), format_traffic(bundle), format_direction(bundle["up"]),
-      format_direction(bundle["down"]));
+      get_text("epoch"), get_text("gateway"), format_site_summary(bundle), get_text("address"), get_text("ipv6_prefix"),
+      format_traffic(bundle), format_direction(bundle["up"]), format_direction(bundle["down"]));
   if (!bundle["channels"].empty()) {
     text += '\n' + format_table(bundle["channels"],
                                 {"index", "interface", "state", "transport", "policy", "server", "return_path",
                                  "rtt_ms", "loss_percent", "rate_mbps", "down_mbps", "up_mbps", "site_address"},
                                 "  ");
   }
+  text += format_site_tables(bundle);
   if (!bundle["epochs"].empty()) text += '\n' + format_epoch_table(bundle["epochs"]);
   if (!bundle["gateway_outages"].empty()) {
     text += "\n  what the core sent to a failed gateway in these intervals is in no counter:\n" +

@@ -4,8 +4,10 @@
 
 #include <CLI/CLI.hpp>
 
+#include "ctl/cli/site_description.h"
 #include "ctl/cli/subscriber_commands.h"
 #include "ctl/cli/subscriber_usage.h"
+#include "provisioning/profiles.h"
 #include "provisioning/subscriber_csv.h"
 
 namespace stackbond::ctl {
@@ -18,6 +20,15 @@ char parse_separator(const std::string& text) {
       fmt::format(R"(invalid separator {}: expected ",", ";", "|" or "tab")", quote_input(text)));
 }
 
+CLI::Option* add_label_option(CLI::App& command, Labels& labels, const char* description) {
+  const auto store_labels = [&labels](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) parse_label(text, labels);
+  };
+  return command.add_option_function<std::vector<std::string>>("--label", store_labels, description)
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+}
+
 // The parsed arguments. The callbacks of the subcommands share it.
 class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberCommandLine> {
  public:
@@ -28,7 +39,7 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
     CLI::App& add = add_command("add", "Add subscribers and bind their addresses", [this] {
       if (path_.empty() && !change_.public_key)
         throw std::invalid_argument("expected NAME --public-key KEY, or --file FILE");
-      const auto changes = path_.empty() ? std::vector{change_} : read_subscriber_file(path_);
+      const auto changes = path_.empty() ? std::vector{change_} : apply_site_options(read_subscriber_file(path_));
       return run_subscriber_change(connect_to_group_(), changes);
     });
     CLI::Option* name = add.add_option("NAME", change_.name, "Subscriber name");
@@ -36,7 +47,8 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
     add.add_option("--file", path_, "File with one NAME PUBLIC_KEY pair per line")->excludes(name);
     add_setting_options(add, name);
 
-    CLI::App& set = add_change_command("set", "Change a subscriber's address, routed prefixes or rate plan");
+    CLI::App& set =
+        add_change_command("set", "Change a subscriber's address, routed prefixes, rate plan, profile or labels");
     add_setting_options(set, set.get_option("NAME"));
     add_change_command("suspend", "Close a subscriber's bundle and refuse its joins", true);
     add_change_command("resume", "End a suspension", false);
@@ -63,6 +75,7 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
     add_separator_option(add_command("export", "Print the subscribers as CSV",
                                      [this] { return run_subscriber_export(get_ledger(), csv_options_.separator); }));
     CLI::App& usage = add_command("usage", "Print each subscriber's byte and packet totals as CSV", [this] {
+      if (lists_channels_) return run_channel_usage(connect_to_group_(), csv_options_.separator);
       return run_subscriber_usage(connect_to_group_(), period_, csv_options_.separator);
     });
     add_separator_option(usage);
@@ -72,6 +85,9 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
     usage.add_option_function<std::string>(
         "--to", [this](const std::string& text) { period_.end_date = parse_date(text); },
         "Count until the start of this day, YYYY-MM-DD");
+    usage.add_flag("--channels", lists_channels_, "Print the bytes of each data cap in its current period instead")
+        ->excludes("--from")
+        ->excludes("--to");
     CLI::App& list =
         add_command("list", "List the subscribers", [this] { return run_subscriber_list(get_ledger(), page_); });
     list.add_flag("--all", page_.includes_removed, "Include removed subscribers");
@@ -102,6 +118,7 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
     token.add_option("--valid-days", valid_day_count_, "Days until the tokens expire")
         ->check(CLI::Range(1, 3650))
         ->capture_default_str();
+    add_site_options(token);
     add_group_options(token);
   }
 
@@ -147,6 +164,21 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
           add_parsed_option(command, "--up-mbps", change_.up_rate_kbps, parse_rate, "Upstream rate, or unlimited")}) {
       option->needs(name);
     }
+    add_site_options(command);
+  }
+
+  void add_site_options(CLI::App& command) {
+    add_parsed_option(command, "--profile", change_.profile, parse_profile_name, "The router's profile, or none");
+    add_label_option(command, change_.labels, "Set a label, or remove it with an empty value; repeatable");
+  }
+
+  // Gives the changes of a file the settings of add_site_options().
+  [[nodiscard]] std::vector<SubscriberChange> apply_site_options(std::vector<SubscriberChange> changes) const {
+    for (SubscriberChange& change : changes) {
+      change.profile = change_.profile;
+      change.labels = change_.labels;
+    }
+    return changes;
   }
 
   void add_separator_option(CLI::App& command) {
@@ -170,7 +202,7 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
     for (SubscriberChange& change : changes) change.may_lack_key = change_.may_lack_key;
     Context& context = connect_to_group_();
     apply_group_options(context);
-    return run_subscriber_token(context.ledger, std::move(changes),
+    return run_subscriber_token(context.ledger, apply_site_options(std::move(changes)),
                                 {.group_public_key = agent_.group_public_key, .server = agent_.server},
                                 std::chrono::days(valid_day_count_));
   }
@@ -198,6 +230,7 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
   CsvOptions csv_options_;
   SubscriberPage page_;
   UsagePeriod period_;
+  bool lists_channels_ = false;
   AgentConfigValues agent_{.routes = parse_prefix_list("0.0.0.0/0 ::/0")};
   std::string server_;
   std::optional<Key> group_public_key_;
@@ -209,6 +242,10 @@ void add_page_options(CLI::App& command, SubscriberPage& page) {
   command.add_option("--limit", page.max_count, "List at most so many")->check(CLI::Range(1, INT32_MAX));
   command.add_option("--after", page.previous_id, "Begin after this id, such as the last one of the previous page")
       ->check(CLI::Range(0U, UINT32_MAX));
+  command.add_option_function<std::string>(
+      "--profile", [&page](const std::string& text) { page.profile = parse_profile_name(text); },
+      "Only those with this profile, or with none");
+  add_label_option(command, page.labels, "Only those with this label, or without it for an empty value; repeatable");
 }
 
 void add_subscriber_commands(CLI::App& group, std::function<Report()>& command,

@@ -9,7 +9,7 @@
 
 namespace stackbond::ctl {
 
-// Adds --limit and --after.
+// Adds --limit, --after, --profile and --label.
 void add_page_options(CLI::App& command, SubscriberPage& page);
 
 // Defines the subcommands and options of `group`. The one that is parsed stores its function in `command`.

@@ -21,13 +21,15 @@ Json describe_settings(const Subscriber& subscriber) {
   const ledger::BundleRecord& record = subscriber.record;
   Json row = describe_subscriber(subscriber);
   // Growing an ordered object copies its members.
-  row.get_ref<Json::object_t&>().reserve(16);
+  row.get_ref<Json::object_t&>().reserve(18);
   row["public_key"] = absl::Base64Escape(record.public_key());
   row["next_public_key"] =
       record.next_public_key().empty() ? Json() : Json(absl::Base64Escape(record.next_public_key()));
   row["routed_prefixes"] = record.routed_prefixes();
   row["down_mbps"] = describe_rate(record.down_rate_kbps());
   row["up_mbps"] = describe_rate(record.up_rate_kbps());
+  row["profile"] = to_nullable(record.profile());
+  row["labels"] = get_labels(record);
   row["suspended"] = record.is_suspended();
   row["removed"] = record.is_removed();
   row["quarantined"] = record.quarantined_bindings();
@@ -40,6 +42,8 @@ std::string format_notes(const ledger::BundleRecord& record) {
   if (record.is_removed() || record.is_suspended()) notes.emplace_back(record.is_removed() ? "removed" : "suspended");
   if (record.has_enrolment() && !record.enrolment().is_used()) notes.emplace_back("unused token");
   if (!record.next_public_key().empty()) notes.emplace_back("key rotation in progress");
+  if (!record.profile().empty()) notes.push_back("profile " + record.profile());
+  notes.insert(notes.end(), record.labels().begin(), record.labels().end());
   if (!record.routed_prefixes().empty())
     notes.push_back(fmt::format("routed {}", fmt::join(record.routed_prefixes(), " ")));
   if (!record.quarantined_bindings().empty()) {

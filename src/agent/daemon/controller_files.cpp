@@ -1,0 +1,62 @@
+#include "agent/daemon/controller_files.h"
+
+#include <fmt/core.h>
+
+#include "agent/daemon/agent_config_text.h"
+#include "base/utf8.h"
+
+namespace stackbond {
+namespace {
+
+constexpr std::string_view state_file_heading = "# Written by stackbond-agent.\n";
+// The year 9999.
+constexpr int64_t max_stored_time_s = 253'402'300'799;
+
+}  // namespace
+
+std::string format_profile_record(BundleId bundle_id, const ProfileRecord& record) {
+  const SiteProfile& profile = record.proven_profile;
+  std::string text = fmt::format("{}subscriber_id = {}\nname = {}\nversion = {}\ntext = {}\n", state_file_heading,
+                                 to_underlying(bundle_id), quote_toml_string(profile.name), profile.version,
+                                 quote_toml_string(profile.text));
+  if (!record.rollback) return text;
+  return text + fmt::format("\n[rollback]\nprofile_id = {}\nerror = {}\n",
+                            static_cast<int64_t>(record.rollback->profile_id),
+                            quote_toml_string(record.rollback->error));
+}
+
+ProfileRecord parse_profile_record(BundleId bundle_id, const ConfigFile& file) {
+  const ConfigValue root = file.get_root();
+  if (BundleId{root.get("subscriber_id").to_integer<uint32_t>()} != bundle_id) return {};
+  ProfileRecord record{
+      {root.get("name").to_string(), root.get("version").to_integer<uint32_t>(), root.get("text").to_string()}};
+  if (record.proven_profile.text.size() > max_document_size) root.get("text").throw_error("exceeds a document's size");
+  if (const auto table = root.find("rollback")) {
+    record.rollback = {static_cast<ProfileId>(table->get("profile_id").to_integer()), ProfileState::rolled_back,
+                       to_printable_utf8(table->get("error").to_string(), max_profile_error_size)};
+  }
+  return record;
+}
+
+std::string format_quota_records(const QuotaRecords& records) {
+  std::string text(state_file_heading);
+  for (const auto& [interface, record] : records) {
+    text += fmt::format("\n[{}]\nused_bytes = {}\nunix_time_s = {}\ncounter_series_id = {}\ncounter_bytes = {}\n",
+                        quote_toml_string(interface), record.used_bytes, record.time.time_since_epoch().count(),
+                        static_cast<int64_t>(record.counter.series_id), static_cast<int64_t>(record.counter.bytes));
+  }
+  return text;
+}
+
+QuotaRecords parse_quota_records(const ConfigFile& file) {
+  QuotaRecords records;
+  for (const auto& [interface, table] : file.get_root().get_entries()) {
+    records[interface] = {table.get("used_bytes").to_integer<uint64_t>(0, QuotaRecord::max_used_bytes),
+                          WallSeconds(table.get("unix_time_s").to_integer<int64_t>(0, max_stored_time_s) * 1s),
+                          {static_cast<uint64_t>(table.get("counter_series_id").to_integer()),
+                           static_cast<uint64_t>(table.get("counter_bytes").to_integer())}};
+  }
+  return records;
+}
+
+}  // namespace stackbond
