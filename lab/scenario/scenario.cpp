@@ -376,6 +376,7 @@ Scenario parse_file(const ConfigFile& file, const ScenarioOverrides& overrides) 
                     .scale = overrides.scale.value_or(scale ? scale->to_number(smallest_positive, 1) : 1),
                     .traffic_scale = overrides.traffic_scale.value_or(1),
                     .max_interactive_pps = overrides.max_interactive_pps};
+  if (const auto value = root.find("managed_sites")) scenario.has_managed_sites = value->to_bool();
   if (scenario.warmup >= scenario.duration) {
     root.get("warmup_s").throw_error(fmt::format("must be less than duration_s={}", to_seconds(scenario.duration)));
   }

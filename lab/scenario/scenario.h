@@ -272,6 +272,8 @@ struct Scenario {
   // Ordered by start time, then in file order.
   std::vector<Fault> faults;
   std::optional<Flood> flood;
+  // The sites report their status and apply profiles. Otherwise they act like agents of release 0.3.0.
+  bool has_managed_sites = false;
 };
 
 // The command-line options of `run` and `simulate`.

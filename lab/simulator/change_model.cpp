@@ -26,7 +26,7 @@ ChangeModel::ChangeModel(const SimulationPlan& plan, VirtualGroup& group, TimePo
 
 void ChangeModel::apply_change(const OperatorChange& change) {
   if (change.kind == ChangeKind::group_key) return start_key_rotation();
-  if (has_quorum()) return edit_record(change);
+  if (has_quorum()) return change.kind == ChangeKind::profile ? assign_profile(change) : edit_record(change);
   events_.schedule_after(retry_interval, [this, &change] { apply_change(change); });
 }
 
@@ -51,6 +51,23 @@ void ChangeModel::edit_record(const OperatorChange& change) {
   }
   record.set_has_unapplied_change(record.owner_id() != 0);
   group_.write_bundle_record(change.site_index, record);
+}
+
+void ChangeModel::assign_profile(const OperatorChange& change) {
+  const std::string name = "rural";
+  spdlog::info("setting a profile for site-{} and all later sites: {}", change.site_index, change.profile_text);
+  ledger::ProfileRecord profile;
+  profile.set_version(++profile_version_);
+  profile.set_text(change.profile_text);
+  group_.infrastructure.ledger.apply_transaction(
+      {.writes = {{std::string(profile_prefix) + name, profile.SerializeAsString()}}});
+  for (size_t index = 0; index < site_count_; ++index) {
+    ledger::BundleRecord record = group_.read_bundle_record(index);
+    if (record.profile().empty() == (index < change.site_index)) continue;
+    record.set_profile(index < change.site_index ? "" : name);
+    record.set_has_unapplied_change(record.owner_id() != 0);
+    group_.write_bundle_record(index, record);
+  }
 }
 
 // All processes share one keyring, so the step that only adds the new key would have no effect.

@@ -14,6 +14,7 @@ class ChangeModel {
  private:
   void apply_change(const OperatorChange& change);
   void edit_record(const OperatorChange& change);
+  void assign_profile(const OperatorChange& change);
   void start_key_rotation();
   void rewrap_session_secrets();
   [[nodiscard]] bool has_quorum() const;
@@ -26,6 +27,7 @@ class ChangeModel {
   size_t site_count_ = 0;
   SeededRandom random_;
   uint32_t routed_prefix_count_ = 0;
+  uint32_t profile_version_ = 0;
 };
 
 }  // namespace stackbond::lab

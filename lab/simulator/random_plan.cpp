@@ -1,6 +1,7 @@
 #include "lab/simulator/random_plan.h"
 
 #include "gateway/gateway.h"
+#include "lab/simulator/random_profiles.h"
 #include "lab/simulator/random_zone_faults.h"
 
 namespace stackbond::lab {
@@ -82,6 +83,7 @@ class PlanGenerator {
     draw_core(family);
     if (draw_chance(0.4)) share_hosts();
     std::ranges::stable_sort(scenario_.faults, {}, &Fault::start);
+    add_random_profiles(plan_);
     set_run_end(plan_);
     return plan_;
   }
@@ -101,6 +103,7 @@ class PlanGenerator {
     draw_core(PlanFamily::zones);
     if (draw_chance(0.15)) draw_core_fault();
     std::ranges::stable_sort(scenario_.faults, {}, &Fault::start);
+    add_random_profiles(plan_);
     set_run_end(plan_);
     return plan_;
   }
@@ -258,7 +261,7 @@ class PlanGenerator {
 
   // Even the lowest rate plan has room for the interactive flow.
   void draw_change() {
-    plan_.changes.push_back({.kind = draw_enumerator<ChangeKind>(),
+    plan_.changes.push_back({.kind = static_cast<ChangeKind>(random_.draw_index(to_underlying(ChangeKind::profile))),
                              .start = draw_chance(0.25) ? Duration{} : draw_maintenance_start(),
                              .site_index = random_.draw_index(site_count_),
                              .rate_kbps = uint32_t{200} << random_.draw_index(6)});

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "lab/checker/observations.h"
+#include "lab/simulator/profile_rollout.h"
 #include "lab/simulator/trace.h"
 #include "ledger/keys.h"
 #include "wire/readiness.h"
@@ -133,6 +134,9 @@ Report Simulation::finish() {
   run_until(plan_.scenario.duration + drain_duration);
   read_gateway_counters();
   const DeploymentMeasurements measurements = read_server_statuses();
+  const std::vector<SiteView> sites = plan_.scenario.has_managed_sites && plan_.recovery_deadline
+                                          ? query_site_views(*this, run_plan_.sites.size())
+                                          : std::vector<SiteView>();
   faults_->record_faults(states_, *this);
 
   const Findings findings = checker_.finish();
@@ -155,6 +159,11 @@ Report Simulation::finish() {
   }
   if (const Duration delay = findings.interactive_delays.get_max(); delay > plan_.max_added_delay.value_or(delay))
     report["failures"].push_back(fmt::format("a packet was delayed by {:.0f} ms", to_milliseconds(delay)));
+  for (size_t index = 0; index < sites.size(); ++index) {
+    if (sites[index].state == RolloutState::applied) continue;
+    report["failures"].push_back(fmt::format("the profile of site-{} is {}", index, get_name(sites[index].state)));
+    report["simulation"]["missing_profile"] = true;
+  }
   if (const size_t count = maintenance_->get_pending_restart_count(); count > 0) {
     report["failures"].push_back(fmt::format("a rolling_restart has {} processes left at the end of the run", count));
   }

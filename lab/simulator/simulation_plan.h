@@ -88,7 +88,10 @@ struct Disturbance {
 // routed_prefix  The site gets a further prefix, which carries no traffic.
 // site_key       A rotation of the site's key starts.
 // group_key      The group key is rotated.
-STACKBOND_NAMED_ENUM(ChangeKind, rate_plan, routed_prefix, site_key, group_key);
+// profile        The group's only profile gets `profile_text`. It is assigned to this site and all later ones, and to
+// no
+//                earlier one.
+STACKBOND_NAMED_ENUM(ChangeKind, rate_plan, routed_prefix, site_key, group_key, profile);
 
 // A change of the configuration that must interrupt nothing.
 struct OperatorChange {
@@ -96,6 +99,7 @@ struct OperatorChange {
   Duration start{};
   size_t site_index = 0;
   uint32_t rate_kbps = 0;
+  std::string profile_text;
 };
 
 struct SimulationPlan {

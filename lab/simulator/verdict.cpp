@@ -47,6 +47,7 @@ Verdict make_verdict(const Report& report) {
     verdict.violations.values[index] = count.is_null() ? 0 : count.get<uint64_t>();
   }
   verdict.failures[SimulationFailure::unexpected_loss] = report.at("simulation").value("unexpected_loss", 0U);
+  verdict.failures[SimulationFailure::missing_profile] = report.at("simulation").value("missing_profile", false);
   if (verdict.failures.get_total() == 0)
     verdict.failures[SimulationFailure::late_recovery] = report.at("failures").size();
   verdict.failures[SimulationFailure::no_recovery] = report.at("simulation").value("no_recovery", 0U);

@@ -13,9 +13,11 @@ namespace stackbond::lab {
 // late_recovery   A site had no traffic at the recovery deadline, a packet was late, or a restart did not end.
 // no_recovery     A site had none from that deadline until the end of the run.
 // unexpected_loss A packet is missing in a lossless plan.
+// missing_profile A site lacks its profile at the end of the run.
 // no_progress     The simulation did not end within its limit of CPU time.
 // crash           An exception, a failed check or a signal ended the simulation.
-STACKBOND_NAMED_ENUM(SimulationFailure, late_recovery, no_recovery, unexpected_loss, no_progress, crash);
+STACKBOND_NAMED_ENUM(SimulationFailure, late_recovery, no_recovery, unexpected_loss, missing_profile, no_progress,
+                     crash);
 
 // The longest of about 20,000 seeds was 6.6 s.
 inline constexpr Duration max_tolerated_miss = 10s;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include "lab/simulator/memory_count_archive.h"
+#include "lab/workload/emulated_router.h"
 
 #include "wire/channel_header.h"
 
@@ -113,8 +114,13 @@ void VirtualServer::start_components() {
   });
   control_plane_ = std::make_unique<ControlPlane>(
       options_,
-      ControlEnvironment{control_sender_, management_streams_, get_store(), get_random(),
-                         [this](uint16_t index, WorkerCommand command) { post_command(index, std::move(command)); }},
+      ControlEnvironment{
+          .control_sender = control_sender_,
+          .management_streams = management_streams_,
+          .store = get_store(),
+          .random = get_random(),
+          .post_command = [this](uint16_t index, WorkerCommand command) { post_command(index, std::move(command)); },
+          .read_wall_clock = [] { return WallTime(emulated_date); }},
       get_thread(0).get_local_time());
 }
 

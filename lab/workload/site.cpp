@@ -49,6 +49,7 @@ Site::Site(SiteEnvironment& environment, size_t index)
   }
   if (plan_.is_interactive && plan_.interactive_phase < scenario.duration)
     next_interactive_time_ = plan_.interactive_phase;
+  if (scenario.has_managed_sites) router_ = std::make_unique<EmulatedRouter>();
   add_faults();
 }
 
@@ -99,7 +100,11 @@ TimePoint Site::get_schedule_deadline() const {
   return time == Duration::max() ? no_deadline : environment_.options.start_time + time;
 }
 
-TimePoint Site::poll_agent() { return agent_ ? agent_->poll(environment_.now) : no_deadline; }
+TimePoint Site::poll_agent() {
+  if (!agent_) return no_deadline;
+  const TimePoint router_deadline = router_ ? router_->poll(*agent_, environment_.now) : no_deadline;
+  return std::min(router_deadline, agent_->poll(environment_.now));
+}
 
 void Site::prefetch_state(std::optional<LinkAccess> access, std::optional<ChannelIndex> channel, int level) const {
   if (level == 0) return prefetch_object(*this);
@@ -123,16 +128,18 @@ void Site::apply_power_change(const PowerChange& change) {
 
 void Site::start_agent() {
   dial_time_ = Duration::max();
-  agent_.emplace(AgentOptions{.bundle_id = get_bundle_id(index_),
-                              .keys = derive_site_keys(plan_),
-                              .group_public_key = environment_.options.group_public_key,
-                              .channel_policies = std::vector(channels_.size(), ChannelPolicy::normal),
-                              .link = environment_.options.link},
-                 environment_.pool, *this, environment_.random);
+  const AgentOptions options{.bundle_id = get_bundle_id(index_),
+                             .keys = derive_site_keys(plan_),
+                             .group_public_key = environment_.options.group_public_key,
+                             .channel_policies = std::vector(channels_.size(), ChannelPolicy::normal),
+                             .link = environment_.options.link};
+  agent_.emplace(router_ ? router_->power_on(options, environment_.now) : options, environment_.pool, *this,
+                 environment_.random);
 }
 
 void Site::stop_agent() {
   agent_.reset();
+  if (router_) router_->power_off();
   if (addresses_) set_tcp_online(false);
   addresses_.reset();
   set_connected(false);
@@ -268,6 +275,7 @@ void Site::handle_arrival(const DatagramLabel& label, ByteView datagram) {
     current.nat_generation = channels_[label.channel].emulator.get_nat_generation(environment_.now);
     environment_.network.send_site_datagram(get_path(current), datagram);
   } else if (agent_ && is_port_open(label)) {
+    if (router_) router_->count_bytes(label.channel, datagram.size() + ipv4_and_udp_header_size);
     if (agent_->handle_datagram(label.channel, datagram, environment_.now))
       select_answered_port(channels_[label.channel], label.port_generation);
   }
@@ -275,6 +283,7 @@ void Site::handle_arrival(const DatagramLabel& label, ByteView datagram) {
 
 MutableByteView Site::append_datagram(ChannelIndex channel, size_t size) {
   last_send_channel_ = channel;
+  if (router_) router_->count_bytes(channel, size + ipv4_and_udp_header_size);
   return transmit_datagram(make_label(channel, Direction::up), size);
 }
 

@@ -8,6 +8,7 @@
 #include "lab/workload/burst_source.h"
 #include "lab/workload/channel_addresses.h"
 #include "lab/workload/delay_queue.h"
+#include "lab/workload/emulated_router.h"
 #include "lab/workload/workload.h"
 
 namespace stackbond::lab {
@@ -110,6 +111,7 @@ class Site final : public AgentListener {
   void restore_previous_port(ChannelIndex channel) override;
   void handle_session_started(const SubscriberAddresses& addresses) override;
   void handle_session_ended() override;
+  void handle_settings(ByteView document) override { router_->handle_settings(document); }
   void handle_term_started(Term term, ServerId owner) override;
   void handle_join_started(ChannelIndex channel) override;
   void handle_join_accepted(ChannelIndex channel) override;
@@ -141,6 +143,8 @@ class Site final : public AgentListener {
   uint64_t published_address_seed_;
   std::vector<Channel> channels_;
   std::optional<Agent> agent_;
+  // Null unless Scenario::has_managed_sites.
+  std::unique_ptr<EmulatedRouter> router_;
   bool is_connected_ = false;
   ChannelIndex last_send_channel_ = 0;
   OwnerObserved latest_owner_;
