@@ -35,7 +35,8 @@ quota_gb = 50
 class Rollout:
     def __init__(self, options: argparse.Namespace, directory: Path) -> None:
         self.options, self.directory = options, directory
-        self.site_count = round(tomllib.loads(SCENARIO_PATH.read_text())["groups"]["connected"]["count"] * options.scale)
+        groups = tomllib.loads(SCENARIO_PATH.read_text())["groups"]
+        self.site_count = round(groups["connected"]["count"] * options.scale)
         command = [options.programs / "stackbond-lab", "run", SCENARIO_PATH, "--scale", str(options.scale),
                    "--time-dilation", str(options.time_dilation), "--state-directory", directory / "state"]
         self.lab = subprocess.Popen(command)
@@ -43,8 +44,8 @@ class Rollout:
     def run_ctl(self, *arguments: str) -> Any:
         """Returns None if the command prints nothing."""
         timeout_s = str(10 * self.options.time_dilation)
-        command = [self.options.programs / "stackbondctl", "--config", "state/ctl.toml", "--json", "--timeout", timeout_s,
-                   "--query-timeout", timeout_s, *arguments]
+        command = [self.options.programs / "stackbondctl", "--config", "state/ctl.toml", "--json",
+                   "--timeout", timeout_s, "--query-timeout", timeout_s, *arguments]
         return json.loads(subprocess.run(command, cwd=self.directory, capture_output=True, text=True).stdout or "null")
 
     def wait_until(self, description: str, condition: Callable[[], bool]) -> None:
@@ -54,8 +55,8 @@ class Rollout:
             time.sleep(self.options.time_dilation)
 
     def are_sites_connected(self) -> bool:
-        bundles = (self.run_ctl("show", "bundles", "--after", str(max(self.site_count - 100, 0))) or {}).get("bundles", [])
-        return any(bundle["id"] > self.site_count and bundle["state"] == "active" for bundle in bundles)
+        report = self.run_ctl("show", "bundles", "--after", str(self.site_count), "--limit", "200")
+        return bool(report) and any(bundle["state"] == "active" for bundle in report["bundles"])
 
     def is_profile_applied(self) -> bool:
         status = self.run_ctl("profile", "status", "rural")

@@ -20,5 +20,6 @@ std::vector<FuzzTarget> list_link_targets();
 std::vector<FuzzTarget> list_group_targets();
 std::vector<FuzzTarget> list_format_targets();
 std::vector<FuzzTarget> list_radius_targets();
+std::vector<FuzzTarget> list_site_targets();
 
 }  // namespace stackbond

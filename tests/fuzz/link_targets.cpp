@@ -30,6 +30,7 @@ class FuzzedLink final : private LinkListener {
   explicit FuzzedLink(LinkRole role)
       : link_(role, {.send_key = traffic_key, .receive_key = traffic_key}, pool_, *this, now_) {
     for (ChannelIndex channel = 0; channel < 3; ++channel) link_.open_channel(channel, now_);
+    link_->send_document(Bytes(2 * max_document_part_size, 1));
   }
 
   void run_step(const Step& step) {
@@ -69,6 +70,7 @@ class FuzzedLink final : private LinkListener {
     aead_.seal({channel, number}, writer.get_written(), plaintext,
                MutableByteView(datagram).subspan(channel_header_size));
     const bool is_accepted = !link_->handle_datagram(header, datagram, now_).drop_reason;
+    STACKBOND_CHECK(link_->get_peer_document().size() <= max_document_size);
     if (is_accepted && link_.owner) link_.open_channel(channel, now_);
   }
 

@@ -23,7 +23,7 @@ int main(int argument_count, char** arguments) {
   spdlog::set_level(spdlog::level::off);
   static std::vector<FuzzTarget> targets;
   for (const auto list : {stackbond::list_link_targets, stackbond::list_group_targets, stackbond::list_format_targets,
-                          stackbond::list_radius_targets}) {
+                          stackbond::list_radius_targets, stackbond::list_site_targets}) {
     std::ranges::move(list(), std::back_inserter(targets));
   }
   static const auto target = std::ranges::find(targets, argument_count > 2 ? arguments[1] : "", &FuzzTarget::name);

@@ -1,0 +1,1 @@
+stackbond_add_tests(site_management stackbond_agent_daemon stackbond_provisioning)
