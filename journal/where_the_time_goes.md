@@ -9,3 +9,56 @@ its CPUs, clock and disk between 24 servers and the generator, and 30,000 dials 
 2. What breaks first when they are pushed: 30,000 dials in 5 s or 1 s, and a third or nearly half of the servers lost at once?
 
 The fewest hosts for that are one per server, gateway and ledger member, and enough site hosts to keep the generator's schedule.
+
+## Method
+
+**Separate hosts:** 84 virtual machines with 238 cores, in real time, at abe8f59c built with `-O3`. Each of 24 servers (2 workers), 6 Geneve gateways and 5 ledger members had 4 cores,
+and 48 hosts of 2 cores ran the 40,000 sites, which dialed the servers' own addresses. The scenario is `many_hosts_storm.toml` with `max_bundles = 3400`. The machines' network is
+tunnels in user space, with a round trip of 2 ms and about 1 Gbit/s per pair, so the traffic was 1 to 2 Gbit/s and not 60. A crash is SIGSTOP, which is silent. Its time is known to about 0.1 s.
+`stackbond-lab merge` computes the figures (`phases`), from the sites' records, a watch of the ledger, and the kernel's accounting of each thread, sampled every 100 ms.
+
+## The table
+
+"Servers done" is when half, 90% and all of the servers had started their last site's term. The shares are those of a server's threads up to that 90%. "Kernel" is mostly
+sending and receiving. Servers use no disk.
+
+| Phase | Took | Limit | Servers done: half, 90%, last | One site: median, p99 | Worker: user, kernel, queued, asleep | Ledger: CPU, disk | Waiting for | Why the last were last |
+|---|---|---|---|---|---|---|---|---|
+| 40,000 dial in 20 s (A) | 20.17 s | 20.03 s; one site 34 ms | 20.07, 20.09, 20.17 s | 69, 180 ms | 5, 7, 6, 82% | 38, 42% | The sites' schedule. One site waits 41 ms for its commit, and 27 ms for the answer. | A slower machine: the last server had fewer sites than the mean. |
+| 30,000 redial in 20 s (A) | 20.24 s | 20.06 s; one site 58 ms | 20.14, 20.15, 20.24 s | 125, 434 ms | 6, 8, 6, 80% | 25, 24% | The schedule. One site waits 95 ms for its commit, which a busy client defers by up to 45 ms. | The same server |
+| 30,000 redial in 5 s (B) | 6.42 s | 5.06 s | 6.38, 6.42, 6.42 s | 164, 397 ms | 7, 9, 9, 75% | 32, 29% | The schedule, and commits: 123 ms | One site host stalled; the late joins that the report lists are all its own. |
+| An owner of 1,669 crashes (A) | 0.92 s | 0.34 s | 0.68, 0.76, 0.92 s | 328, 688 ms | 7, 10, 7, 76% | 12, 6% | The eviction, then commits: 94 ms | The slowest 1% took 467 ms from commit to term, against 65. |
+| The same (C) | 1.06 s | 0.34 s | 0.90, 0.95, 1.06 s | 774, 913 ms | 6, 8, 6, 80% | 14, 10% | The eviction: 637 ms | Two-channel sites: 12 of the slowest 17, and 19% of all |
+| 8 of 24 crash, 13,375 orphans (B) | **3.04 s** | 0.77 s | 2.50, 2.77, 3.04 s | 979, 2,212 ms | 13, 15, 13, 59% | 25, 14% | The eviction: 301 ms, but about 1 s for two servers. Commits: 422 ms, p99 1,384. | Two-channel sites (82 of the slowest 134) searched for a live address for up to 2 s. |
+
+The limits count the work that no design avoids. A dial is one round trip of DSL (24 ms) and 10 ms for a bid, a commit and the fence; a redial needs a second round trip.
+A crash is the silence timeout of 250 ms, the orphans' commits at etcd's measured burst rate of 27,200 a second, and one round trip.
+
+**These figures explain, and prove no promise.** No run was both valid and free of violations:
+
+| Run | Load | Verdict |
+|---|---|---|
+| A | 2.0 Gbit/s | No violation. Invalid: one site host lagged by 20 ms at p95, which is the limit. |
+| B | 1.1 Gbit/s | Valid. 100 late joins, and 6 late resumptions. |
+| C | 1.0 Gbit/s | No violation. Invalid: 30 ms of lag. |
+| D, like C without the five slowest site hosts | 1.0 Gbit/s | Invalid: another host lagged by 85 ms. 10 late joins. The crash took 1.27 s. |
+| 30,000 redial in 1 s, and in 2 s | 1 Gbit/s | No report: the site hosts ran out of ports or descriptors. The crash of 12 servers that followed is therefore unmeasured. |
+| The first | 0.1 Gbit/s | My mistake: 32 shards with a core on each gateway's host. The lab now refuses that. |
+
+## What it says
+
+**The control plane waits, and does not compute.** No thread was busy for over 30% of any phase. The brief's redial and crash are within 1.01 and 3 times their limits. So the
+work is in coordination:
+
+1. **A site tried the sorted addresses in order,** and a rack or a zone has adjacent ones. Each attempt now crosses the golden section of the list. With 12 of 24 servers lost under
+   4,000 sites, the last orphan's term went from 2,618 to 1,480 ms, and p99 from 1,999 to 1,368 (simulated, one seed). A random order was rejected on paper: it needs
+   7 attempts once in 128, and this order never needs more than 4. Sites behind one anycast address are not affected.
+2. **A server whose monitors failed with it waits for the ring to form again.** A monitor that misses a target now asks a sample of all members at once.
+3. **A noisy host extends the silence timeout.** The eviction took 0.48 to 0.64 s in three of four runs with one crash, against the timeout of 0.25 s. The likely cause is the extension of 8 times the
+   slowest recent heartbeat. Not changed.
+4. **The commits of a mass failure have a tail of 1.8 s,** with etcd a quarter busy. That run had 6,908 conflicting commits, against 789 and 2,420 in the others. My guess is that
+   awards time out after 50 ms while a winner works through 835 of them. Not traced, and not changed.
+5. **Above 6,000 dials a second, lateness feeds itself.** Each repeat of a late join leaves from a new port, up to 13 in its first second. At 15,000 a second that exhausted the site hosts' sockets. It would also
+   fill a carrier's NAT. Not changed.
+
+The cluster took 77 core-hours.

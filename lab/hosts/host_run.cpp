@@ -77,6 +77,11 @@ void read_host_list(HostRun& run) {
   }
   const size_t gateway_count = hosts.gateways.size();
   read_cores(root, hosts);
+  if (settings.shard_count && hosts.cores.size() > 1) {
+    root.get("gateways")
+        .throw_error(
+            fmt::format("servers.shards={} needs cores with 1 host, which follows the shards", *settings.shard_count));
+  }
   const auto dialed_count = root.find("dialed_server_count");
   run.dialed_server_count = dialed_count ? dialed_count->to_integer<size_t>(1, settings.count) : settings.count;
   settings.gateway_count = gateway_count;

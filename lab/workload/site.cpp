@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent/address_order.h"
 #include "base/prefetch.h"
 #include "lab/workload/packets.h"
 
@@ -206,7 +207,7 @@ DatagramPath Site::get_path(const DatagramLabel& label) const {
   const std::vector<SocketAddress>& published = environment_.options.published_addresses;
   const uint64_t choice = derive_seed(published_address_seed_, label.channel) + label.port_generation;
   return {environment_.addresses.get_address({index_, label.channel}, label.port_generation + label.nat_generation),
-          published[choice % published.size()]};
+          published[select_address_index(choice, published.size())]};
 }
 
 bool Site::is_port_open(const DatagramLabel& label) const {

@@ -44,6 +44,9 @@ constexpr Duration last_timely_request_time = 340ms;
 // A burst of losses can last for a number of datagrams instead of a time, so a late join sends up to 40 further probes.
 constexpr Duration late_probe_interval = 10ms;
 constexpr Duration last_late_probe_time = first_receipt_timeout + 40 * late_probe_interval;
+// The agent cannot see an outage end, so a channel whose bytes are free keeps probing. No queue fills, because the
+// first probe that arrives ends the join.
+constexpr Duration outage_probe_interval = 2 * late_probe_interval;
 
 // The later requests take 5.5 kbit/s, so that they do not fill the queue of a slow channel. Without a term that channel
 // may be the only one, so the first second has fewer requests too.
@@ -174,11 +177,12 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
 TimePoint Agent::Impl::poll_late_join(ChannelIndex index, TimePoint now) {
   Channel& channel = channels_[index];
   if (channel.state != JoinState::joining || !get_term()) return no_deadline;
-  if (now - channel.join_start_time >= last_late_probe_time || session_->link.get_stall_start_time() != no_deadline)
-    return no_deadline;
+  const bool is_outage = now - channel.join_start_time >= last_late_probe_time;
+  if (is_outage && options_.channel_policies[index] != ChannelPolicy::normal) return no_deadline;
+  if (session_->link.get_stall_start_time() != no_deadline) return no_deadline;
   if (now < channel.next_probe_time) return channel.next_probe_time;
   session_->link.request_probe(index);
-  return channel.next_probe_time = now + late_probe_interval;
+  return channel.next_probe_time = now + (is_outage ? outage_probe_interval : late_probe_interval);
 }
 
 TimePoint Agent::Impl::poll_confirmation_ports(TimePoint now) {

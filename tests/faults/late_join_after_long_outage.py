@@ -4,7 +4,7 @@
 It runs in virtual time, and has no control.
 """
 
-from fixture.runner import Expected, run_test
+from fixture.runner import run_test
 from fixture.simulation import simulate_scenario
 
 
@@ -14,4 +14,4 @@ def check_promise():
     return late_count == 0, f"expected 0 late joins; got {late_count}"
 
 
-run_test(check_promise, Expected.INTERMITTENT_FAILURE)
+run_test(check_promise)

@@ -11,11 +11,16 @@ failed before, is then 0.85 s. A burst can have any length, so this makes a late
 Those probes made a geostationary join late in a dial storm: they took the receipt that the owner's fast channel was waiting for. A pending receipt
 now leaves on a working channel before the probe of a channel with an unknown delay.
 
-**Still open: the join after a long outage.** The agent cannot know when the outage ends, so it would need such a rate throughout. Twice the rate of
+**The join after a long outage.** The agent cannot know when the outage ends, so it would need such a rate throughout. Twice the rate of
 requests left 11 to 14 late joins, and five times the rate, 28 kbit/s on a dead and possibly metered uplink, left 1 to 4. Neither was kept.
 The higher rate only for sites without any service was not built either. The scenario's sites have a working channel, so it would change nothing there, and in an
 outage of the group it would multiply the requests of all sites by five.
 
-**Cost.** Up to 40 small datagrams for each late join.
+Probes succeed where requests did not. They are half the size, cost a server no public-key work, and are sent only in a term that is not stalled, so
+an outage of the group multiplies nothing. The first that arrives ends the join, so they fill no queue. A channel with the policy `normal` now sends one every
+20 ms. Seeds 4102 and 4103 had 13 and 15 late joins of up to 10.5 s, and now have none (simulated). A site without any working channel, and a metered or
+backup channel, keep the 4 requests a second.
 
-**Tests.** `tests/faults/late_join_on_bursty_channel.py`. `late_join_after_long_outage.py` is expected to fail.
+**Cost.** Up to 40 small datagrams for each late join, and about 30 kbit/s into an unmetered line that has a carrier and is dead.
+
+**Tests.** `tests/faults/late_join_on_bursty_channel.py`. `late_join_after_long_outage.py`.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent/address_order.h"
 #include "agent/agent.h"
 
 namespace stackbond {
@@ -98,13 +99,13 @@ std::optional<SocketAddress> Uplink::choose_from_list(const std::vector<SocketAd
       (server.address.is_ipv4() ? ipv4_servers : ipv6_servers).push_back(server);
   }
   if (ipv4_servers.empty() && ipv6_servers.empty()) return std::nullopt;
-  if (ipv4_servers.empty()) return ipv6_servers[index % ipv6_servers.size()];
+  if (ipv4_servers.empty()) return ipv6_servers[select_address_index(index, ipv6_servers.size())];
   if (!ipv6_servers.empty()) {
-    const SocketAddress& ipv6_server = ipv6_servers[index / 2 % ipv6_servers.size()];
+    const SocketAddress& ipv6_server = ipv6_servers[select_address_index(index / 2, ipv6_servers.size())];
     if (find_ipv6_source(state_, ipv6_server))
-      return index % 2 == 0 ? ipv6_server : ipv4_servers[index / 2 % ipv4_servers.size()];
+      return index % 2 == 0 ? ipv6_server : ipv4_servers[select_address_index(index / 2, ipv4_servers.size())];
   }
-  return ipv4_servers[index % ipv4_servers.size()];
+  return ipv4_servers[select_address_index(index, ipv4_servers.size())];
 }
 
 std::optional<SocketAddress> Uplink::get_working_server_address() const {
