@@ -83,8 +83,14 @@ void cancel_counts(uint64_t& first, uint64_t& second) {
 // The last copy of a failed gateway's row is stale. What others have received from it beyond that copy was in its
 // queue, or on its way from another gateway, or is a packet that no copy has.
 std::vector<Remainder> compute_remainders(const AccountSection& section,
-                                          std::span<const HolderCorrection> corrections) {
+                                          std::span<const HolderCorrection> term_corrections) {
   const std::vector<GatewayRow>& rows = section.gateways;
+  std::vector<HolderCorrection> corrections;
+  for (const GatewayRow& row : rows) {
+    if (row.folded_handed_count)
+      corrections.push_back({row.key, static_cast<int64_t>(*row.folded_handed_count - row.handed_count)});
+  }
+  corrections.insert(corrections.end(), term_corrections.begin(), term_corrections.end());
   std::vector<Remainder> remainders;
   for (const GatewayRow& row : rows) {
     uint64_t unread_count = row.arrived_total;
@@ -135,6 +141,17 @@ std::vector<Remainder> compute_remainders(const AccountSection& section,
     }
   }
   return remainders;
+}
+
+// Keeps a correction of a folded term in the row that it corrects.
+void fold_correction(const HolderCorrection& correction, AccountSection& section) {
+  const auto row = std::ranges::find(section.gateways, correction.holder, &GatewayRow::key);
+  if (row == section.gateways.end()) return;
+  if (correction.handed_count < 0) {
+    row->entered_count += static_cast<uint64_t>(-correction.handed_count);
+  } else {
+    row->folded_handed_count = row->folded_handed_count.value_or(row->handed_count) + correction.handed_count;
+  }
 }
 
 void add_gateway_row(const GatewayRow& row, uint64_t unconfirmed_count, GatewayBase& base) {
@@ -247,15 +264,18 @@ void Account::fold_rows(Generation generation, uint64_t end_index, Term end_term
     erase_folded_rows(*section);
   }
   TermBase& base = section->term_base;
+  corrections.clear();
   for (size_t index = 0; index + 1 < section->terms.size() && section->terms[index].key < end_term; ++index) {
     const TermRow& term = section->terms[index];
     const auto is_corrected = [&](const GatewayRow& row) { return row.key.process == term.holder.writer.process; };
     const bool is_limit_exceeded = section->terms.size() - index > max_term_count;
     if (!term.holder.is_final && !is_limit_exceeded && std::ranges::any_of(section->gateways, is_corrected)) break;
+    if (!term.holder.is_final) corrections.push_back({term.holder.writer});
     base.summary.append_term(term, corrections);
     base.end_term = {term.key.epoch, term.key.claim_index + 1};
   }
-  base.summary.close_inner_sessions();
+  base.summary.close_inner_sessions(corrections);
+  for (const HolderCorrection& correction : corrections) fold_correction(correction, *section);
   erase_folded_rows(*section);
 }
 
@@ -268,10 +288,6 @@ void Account::limit_rows(Generation generation, Incarnation process) {
   if (!gateways.empty() && gateways.size() + section->receipts.size() > max_gateway_row_count)
     end_index = gateways[gateways.size() / 2].key.tenure_index + 1;
   const size_t excess_count = subtract_saturated(terms.size(), max_term_count);
-  // A failed holder's term is folded together with the rows that it corrects.
-  for (const TermRow& term : std::span(terms).first(excess_count)) {
-    if (!term.holder.is_final) end_index = std::max(end_index, term.holder.writer.tenure_index + 1);
-  }
   if (end_index > 0 || excess_count > 0)
     fold_rows(generation, end_index, excess_count > 0 ? terms[excess_count].key : Term(), process);
 }

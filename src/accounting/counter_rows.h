@@ -49,12 +49,15 @@ struct GatewayRow {
   // next process writes the second, which is thus final.
   uint64_t read_total = 0;
   uint64_t arrived_total = 0;
+  // How many handed packets the folded terms explain. The holder writes it when it folds the last term of this row's
+  // failed writer, so that a late copy of the row still counts.
+  std::optional<uint64_t> folded_handed_count;
 
   [[nodiscard]] uint64_t get_queued_count() const {
     return subtract_saturated(entered_count, handed_count + passed_count + queue_dropped_count + no_owner_count);
   }
   STACKBOND_FIELDS(key, entered_count, handed_count, passed_count, queue_dropped_count, no_owner_count, failover_count,
-                   sequence_error_count, read_total, arrived_total);
+                   sequence_error_count, read_total, arrived_total, folded_handed_count);
   friend bool operator==(const GatewayRow&, const GatewayRow&) = default;
 };
 

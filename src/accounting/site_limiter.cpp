@@ -15,9 +15,14 @@ SiteLimiter::SiteLimiter(const Account& account, Generation generation) {
   const std::span terms = account.get_terms(generation);
   bool has_failed_holder = false;
   bool has_failed_owner = false;
+  bool has_missing_report = false;
   for (auto term = terms.rbegin(); term != terms.rend() && term->session_id == session.id; ++term) {
     has_failed_holder |= term->holder.follows_takeover;
     has_failed_owner |= term != terms.rbegin() && !term->owner.is_final;
+    has_missing_report |= term != terms.rbegin() && !term->owner.report;
+  }
+  for (const TermRow& term : has_failed_holder && has_missing_report ? terms : terms.first(0)) {
+    if (term.session_id == session.id) terms_.push_back({term.key, term.session_id, {}, {.report = term.owner.report}});
   }
   report_ = session.report.value_or(SiteReport());
   max_settled_before_term_ =
@@ -46,6 +51,27 @@ SiteReport SiteLimiter::limit_report(const SiteReport& report, uint64_t sent_cou
                                           max_site_drops_per_checkpoint);
   report_.acknowledged_below = report.acknowledged_below;
   return report_;
+}
+
+std::vector<TermRow> SiteLimiter::take_missing_reports(const TermStarts& starts) {
+  if (starts.empty() || terms_.empty()) return {};
+  terms_.back().owner.report = report_;
+  // From the latest term back, so that no term starts after the next one.
+  uint64_t settled_count = report_.settled_before_term;
+  for (auto term = terms_.rbegin(); term != terms_.rend(); ++term) {
+    if (term->owner.report) {
+      settled_count = std::min(settled_count, term->owner.report->settled_before_term);
+    } else if (starts.size() < TermStarts::capacity() || starts.front().term <= term->key) {
+      // A term that the site has not begun has delivered nothing.
+      const auto start = std::ranges::find_if(starts, [&](const TermStart& other) { return other.term >= term->key; });
+      if (start != starts.end()) settled_count = std::min(settled_count, start->settled_count);
+      uint64_t min_count = 0;
+      for (auto earlier = term; earlier != terms_.rend(); ++earlier)
+        min_count = std::max(min_count, earlier->owner.report.value_or(SiteReport()).count_settled_packets());
+      term->owner.report = {.settled_before_term = std::max(settled_count, min_count)};
+    }
+  }
+  return std::exchange(terms_, {});
 }
 
 SiteTotals SiteLimiter::limit_totals(const SiteTotals& totals) const {

@@ -9,7 +9,6 @@ OpenPackets count_open_packets(const TermRow& term, std::vector<HolderCorrection
   const uint64_t returned_count = std::max(holder.returned_count, holder.is_final ? 0 : owner.returned_count);
   OpenPackets packets{subtract_saturated(entered_count, returned_count + owner.queue_dropped_count)};
   if (owner.is_final) packets.unsent_count = subtract_saturated(packets.count, owner.sent_count);
-  if (!owner.is_final && holder.is_final && owner.sent_bytes == 0) packets.silent_count = packets.count;
   if (holder.is_final) return packets;
   // The owner's last returns follow everything that it has received, so only a later term can explain them.
   const uint64_t uncopied_count = returned_count - holder.returned_count;
@@ -28,9 +27,7 @@ OpenPackets count_open_packets(const TermRow& term, std::vector<HolderCorrection
 // Returns how many of `packets` the site has not settled.
 uint64_t subtract_settled_packets(const OpenPackets& packets, uint64_t settled_count,
                                   std::vector<HolderCorrection>& corrections) {
-  // An owner reports bytes before it sends them, so a failed holder's term is the likelier source of an excess.
-  const uint64_t silent_count = packets.failed_holder != RowKey() ? packets.silent_count : 0;
-  const uint64_t max_sent_count = subtract_saturated(packets.count, packets.unsent_count + silent_count);
+  const uint64_t max_sent_count = subtract_saturated(packets.count, packets.unsent_count);
   if (settled_count > max_sent_count)
     corrections.push_back({packets.failed_holder, static_cast<int64_t>(settled_count - max_sent_count)});
   return packets.count - std::min(max_sent_count, settled_count);
@@ -50,7 +47,6 @@ void OpenPackets::append_packets(const OpenPackets& later) {
   count += later.count;
   uncertain_count += later.uncertain_count;
   unsent_count += later.unsent_count;
-  silent_count += later.silent_count;
   if (later.failed_holder != RowKey()) failed_holder = later.failed_holder;
 }
 
@@ -137,8 +133,7 @@ uint64_t TermSummary::add_session(const SessionSummary& session, bool has_ended,
   return 0;
 }
 
-void TermSummary::close_inner_sessions() {
-  std::vector<HolderCorrection> corrections;
+void TermSummary::close_inner_sessions(std::vector<HolderCorrection>& corrections) {
   for (; sessions.size() > 2; sessions.erase(sessions.begin() + 1))
     add_session(sessions[1], /*has_ended=*/true, corrections);
 }

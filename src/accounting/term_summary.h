@@ -49,11 +49,9 @@ struct OpenPackets {
   RowKey failed_holder;
   // Those that have certainly not left for the site.
   uint64_t unsent_count = 0;
-  // Those of an owner that failed before it had reported any sent byte.
-  uint64_t silent_count = 0;
 
   void append_packets(const OpenPackets& later);
-  STACKBOND_FIELDS(count, uncertain_count, failed_holder, unsent_count, silent_count);
+  STACKBOND_FIELDS(count, uncertain_count, failed_holder, unsent_count);
   friend bool operator==(const OpenPackets&, const OpenPackets&) = default;
 };
 
@@ -86,7 +84,7 @@ struct TermSummary {
   void append_term(const TermRow& term, std::vector<HolderCorrection>& corrections);
   void append_summary(const TermSummary& later, std::vector<HolderCorrection>& corrections);
   // Keeps only the first and the last session apart. No other generation can have terms of those between them.
-  void close_inner_sessions();
+  void close_inner_sessions(std::vector<HolderCorrection>& corrections);
   // Moves all sessions into `up` and `down`. Returns the pending downstream packets of the last one, which is open.
   uint64_t close_sessions(std::vector<HolderCorrection>& corrections);
 

@@ -20,12 +20,16 @@ AgentLink::AgentLink(const LinkOptions& options, PacketPool& pool, LinkListener&
 void AgentLink::start_term(const TermParameters& parameters, TimePoint now) {
   settings_state_ = has_term() ? SettingsState::resumed : SettingsState::unknown;
   if (has_term()) get_sender().expect_backlog(now);
+  TermStarts term_starts = get_attachments().get_term_starts();
+  if (term_starts.size() == TermStarts::capacity()) term_starts.erase(term_starts.begin());
+  if (has_term()) term_starts.push_back({term_, retained_.end, report_.settled_before_term});
+  term_ = parameters.term;
   Connection::start_term(parameters, now);
   path_manager_.start_term();
   rate_plan_expiry_time_ = no_deadline;
   report_.settled_before_term = report_.count_settled_packets();
-  has_unsent_totals_ = totals_ != SiteTotals();
-  if (has_unsent_totals_) get_attachments().set_site_totals(totals_, now);
+  has_unsent_totals_ = !term_starts.empty();
+  if (has_unsent_totals_) get_attachments().set_earlier_terms(totals_, term_starts, now);
   retained_ = get_sender().get_source().get_buffer().get_range();
   settings_version_ = 0;
   change_settings(now);
@@ -163,6 +167,10 @@ void AgentLink::write_repeated_frames(OutgoingDatagram& datagram) {
   SettingsFrame settings = make_settings(hints_);
   settings.version = settings_version_;
   settings.retained = retained_;
+  settings.has_term_start_in_retained =
+      std::ranges::any_of(get_attachments().get_term_starts(), [this](const TermStart& start) {
+        return start.next_sequence >= retained_.begin && start.next_sequence < retained_.end;
+      });
   write_frame(settings, datagram.writer);
   write_frame(make_report(), datagram.writer);
   datagram.state_items |= get_item_bit(StateItem::settings);

@@ -84,6 +84,7 @@ class AgentLink final : public Connection {
   TimePoint settings_change_time_;
   // The rate limit of the previous term applies until the owner's attachment arrives, or until this time.
   TimePoint rate_plan_expiry_time_ = no_deadline;
+  Term term_;
   // The packets that were unacknowledged when the term began.
   SequenceRange retained_;
   // What the latest owner has measured.

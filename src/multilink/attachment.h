@@ -27,17 +27,19 @@ class AttachmentExchange {
   }
 
   // At an agent, for the current term.
-  void set_site_totals(const SiteTotals& totals, TimePoint now) {
+  void set_earlier_terms(const SiteTotals& totals, const TermStarts& term_starts, TimePoint now) {
     site_totals_ = totals;
+    term_starts_ = term_starts;
     change_time_ = now;
   }
 
   // At an agent. It accompanies each value. `version` must outlive the exchange.
   void set_agent_version(ByteView version) { own_agent_version_ = version; }
 
+  [[nodiscard]] const TermStarts& get_term_starts() const { return term_starts_; }
   [[nodiscard]] bool is_confirmed() const { return change_time_ == no_deadline; }
   [[nodiscard]] AttachmentFrame make_frame() const {
-    return {own_version_, own_value_, site_totals_, own_agent_version_};
+    return {own_version_, own_value_, site_totals_, own_agent_version_, term_starts_};
   }
   // The frame that was sent at `send_time` has arrived.
   void confirm_frame(TimePoint send_time) {
@@ -59,6 +61,7 @@ class AttachmentExchange {
   Bytes own_value_;
   Bytes peer_value_;
   std::optional<SiteTotals> site_totals_;
+  TermStarts term_starts_;
   ByteView own_agent_version_;
   Bytes peer_agent_version_;
   uint64_t own_version_ = 0;

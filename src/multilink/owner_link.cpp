@@ -82,6 +82,19 @@ void OwnerLink::apply_role_frames(const Frames& frames, TimePoint now) {
   if (frames.usage) apply_usage(*frames.usage);
   if (frames.report) apply_report(*frames.report, now);
   if (frames.attachment && frames.attachment->site_totals) site_totals_ = *frames.attachment->site_totals;
+  if (frames.attachment && term_starts_.empty()) {
+    term_starts_ = frames.attachment->term_starts;
+    apply_term_starts();
+  }
+}
+
+void OwnerLink::apply_term_starts() {
+  is_awaiting_term_starts_ = false;
+  if (!uncertain_range_) return;
+  for (const TermStart& start : term_starts_) {
+    if (std::ranges::count(unwritten_terms_, start.term) > 0)
+      uncertain_range_->end = std::clamp(start.next_sequence, uncertain_range_->begin, uncertain_range_->end);
+  }
 }
 
 void OwnerLink::apply_settings(const SettingsFrame& settings, TimePoint now) {
@@ -90,6 +103,7 @@ void OwnerLink::apply_settings(const SettingsFrame& settings, TimePoint now) {
     reassembler.restart(settings.retained.begin, LossReason::unconfirmed);
     reassembler.suspend_delivery();
     uncertain_range_ = settings.retained;
+    is_awaiting_term_starts_ = settings.has_term_start_in_retained && !unwritten_terms_.empty();
     skip_uncertain_packets(now);
   }
   if (settings.version <= settings_version_) return;
@@ -122,6 +136,8 @@ void OwnerLink::apply_settings(const SettingsFrame& settings, TimePoint now) {
 TimePoint OwnerLink::skip_uncertain_packets(TimePoint now) {
   const auto [begin, end] = *uncertain_range_;
   const SequenceRange range{begin, std::min(end, std::max(begin, write_bound_))};
+  // A bound from the gateway is exact, or from an earlier owner that has waited likewise.
+  if (is_awaiting_term_starts_ && write_bound_ == UINT64_MAX) return no_deadline;
   if (range.size() > 0 && now < write_bound_deadline_) return write_bound_deadline_;
   uncertain_range_.reset();
   get_listener().skip_packets(range, LossReason::unconfirmed);

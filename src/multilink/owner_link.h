@@ -56,12 +56,20 @@ class OwnerLink final : public Connection {
     write_bound_ = bound.value_or(UINT64_MAX);
     write_bound_deadline_ = deadline;
   }
+  // The next poll_uncertain_packets() waits for nothing.
+  void stop_awaiting_bounds() {
+    write_bound_deadline_ = distant_past;
+    is_awaiting_term_starts_ = false;
+  }
+  // No gateway has written a packet in these earlier terms or since, so the start of each at the site is a bound too.
+  // Call it before the first datagram.
+  void set_unwritten_terms(std::vector<Term> terms) { unwritten_terms_ = std::move(terms); }
   // Call it before poll(). Returns when to call it again.
   TimePoint poll_uncertain_packets(TimePoint now) {
     return uncertain_range_ ? skip_uncertain_packets(now) : no_deadline;
   }
-  // Returns a range only while the link waits for that deadline.
-  [[nodiscard]] const std::optional<SequenceRange>& get_uncertain_range() const { return uncertain_range_; }
+  // Requires that poll_uncertain_packets() has returned that deadline.
+  [[nodiscard]] SequenceNumber get_uncertain_end() const { return uncertain_range_->end; }
 
   // The gateway has settled every upstream packet below `settled_below`. `undelivered` lists, in order, all ranges that
   // did not reach the core and that the agent may not have seen. The link acknowledges nothing beyond this.
@@ -69,6 +77,8 @@ class OwnerLink final : public Connection {
   // The agent's latest report. It becomes exact within a second after traffic stops.
   [[nodiscard]] const std::optional<SiteReport>& get_site_report() const { return site_report_; }
   [[nodiscard]] const SiteTotals& get_site_totals() const { return site_totals_; }
+  // Untrusted. It is empty until they have arrived.
+  [[nodiscard]] const TermStarts& get_term_starts() const { return term_starts_; }
   // Returns whether the site has occupied more than its guaranteed memory for seconds, with data that cannot be
   // delivered. A new term frees it, and the agent then sends again what it still has.
   [[nodiscard]] bool has_expired_data() const { return has_expired_data_; }
@@ -103,6 +113,7 @@ class OwnerLink final : public Connection {
 
   void apply_settings(const SettingsFrame& settings, TimePoint now);
   TimePoint skip_uncertain_packets(TimePoint now);
+  void apply_term_starts();
   void apply_usage(const UsageFrame& usage);
   void apply_report(const SiteReport& report, TimePoint now);
   // Returns whether downstream packets that the site does not confirm have occupied too much memory for too long.
@@ -135,6 +146,9 @@ class OwnerLink final : public Connection {
   SiteTotals site_totals_;
   SequenceNumber write_bound_ = UINT64_MAX;
   TimePoint write_bound_deadline_ = distant_past;
+  std::vector<Term> unwritten_terms_;
+  TermStarts term_starts_;
+  bool is_awaiting_term_starts_ = false;
 };
 
 }  // namespace stackbond

@@ -23,6 +23,17 @@ CountMark make_count_mark(const Account& account) {
   return CountMark::from_totals(totals.up.count_packets() - session_count, totals.failover_count);
 }
 
+// The last of `terms` has started without a position, so its holder has written nothing of the session in this tenure.
+std::vector<Term> list_unwritten_terms(std::span<const TermRow> terms) {
+  std::vector<Term> keys;
+  for (const TermRow& term : terms) {
+    const TermRow& last = terms.back();
+    if (term.key < last.key && term.session_id == last.session_id && term.holder.writer == last.holder.writer)
+      keys.push_back(term.key);
+  }
+  return keys;
+}
+
 }  // namespace
 
 // A gap blocks the packets behind it for at most the gap timeout plus resume_limit.
@@ -94,7 +105,7 @@ void OwnedBundle::send_claim() {
 
 void OwnedBundle::end_session(SessionId next_session_id) {
   if (link_ && next_session_id != installation_.session_id) {
-    link_->set_write_bound(write_bound_.bound, distant_past);
+    link_->stop_awaiting_bounds();
     link_->poll_uncertain_packets(link_time_);
   }
   if (!link_ || !forwarded_below_ || next_session_id == installation_.session_id) return;
@@ -117,6 +128,10 @@ void OwnedBundle::update_counts() {
   if (!report) return;
   counts.report = site_limiter_.limit_report(*report, sent_count_);
   position_->release_ranges(report->acknowledged_below);
+  const std::vector<TermRow> rows = site_limiter_.take_missing_reports(link_->get_term_starts());
+  if (rows.empty()) return;
+  for (const TermRow& row : rows) account_.merge_term(generation_, row);
+  trunk_.send_record(trunk::FinalAccount{installation_.shard_id, get_id(), account_.encode_bytes()});
 }
 
 void OwnedBundle::finish_counts() {
@@ -173,6 +188,7 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
                                       static_cast<LinkListener&>(*this), now);
   link_->get_preload_budget() = preload_budget_;
   link_->set_write_bound(write_bound_.bound, write_bound_.deadline);
+  if (!position_->get_position()) link_->set_unwritten_terms(list_unwritten_terms(account_.get_terms(generation_)));
   link_->set_count_mark(make_count_mark(account_));
   set_rate_plan(rate_plan_, now);
   rate_meter_.emplace(now);
@@ -267,7 +283,7 @@ TimePoint OwnedBundle::poll(TimePoint now) {
 
 TimePoint OwnedBundle::poll_uncertain_packets(TimePoint now) {
   const TimePoint deadline = link_->poll_uncertain_packets(now);
-  if (deadline != no_deadline && !write_bound_.bound) report_write_bound(link_->get_uncertain_range()->end);
+  if (deadline != no_deadline && !write_bound_.bound) report_write_bound(link_->get_uncertain_end());
   return deadline;
 }
 
@@ -283,6 +299,7 @@ bool OwnedBundle::needs_new_term() const {
 bool OwnedBundle::has_unreported_counts() const {
   return link_->get_queue_dropped_count() != last_checkpoint_.queue_dropped_count ||
          link_->get_site_report() != last_report_ || get_billed_bytes() != last_checkpoint_.sent_bytes ||
+         (site_limiter_.has_missing_reports() && last_report_ && !link_->get_term_starts().empty()) ||
          site_limiter_.limit_totals(link_->get_site_totals()) != last_checkpoint_.earlier_totals.value_or(SiteTotals());
 }
 

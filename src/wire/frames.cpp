@@ -28,6 +28,7 @@ constexpr uint8_t attachment_marker = 1;
 constexpr uint8_t document_marker = 4;
 // These may follow an attachment, in ascending order.
 constexpr uint8_t site_totals_marker = 2;
+constexpr uint8_t term_starts_marker = 3;
 constexpr uint8_t agent_version_marker = 16;
 
 constexpr uint64_t usage_unit = 1024;
@@ -41,6 +42,7 @@ constexpr uint8_t answer_bit = 0x10;
 constexpr uint8_t fifo_bit = 0x01;
 constexpr uint8_t late_binding_bit = 0x02;
 constexpr uint8_t duplication_bit = 0x04;
+constexpr uint8_t term_start_bit = 0x80;
 
 constexpr uint64_t max_age_us = (1 << 28) - 1;
 constexpr uint8_t max_policy = 2;
@@ -147,6 +149,7 @@ SettingsFrame read_settings(ByteReader& reader) {
   frame.is_fifo = (bits & fifo_bit) != 0;
   frame.uses_late_binding = (bits & late_binding_bit) != 0;
   frame.duplicates_sparse_flows = (bits & duplication_bit) != 0;
+  frame.has_term_start_in_retained = (bits & term_start_bit) != 0;
   frame.retained.begin = read_varint(reader, max_sequence);
   frame.retained.end = frame.retained.begin + read_varint(reader, max_sequence - frame.retained.begin);
   const auto mask = reader.read<ChannelMask>();
@@ -179,6 +182,13 @@ AttachmentFrame read_attachment(ByteReader& reader) {
   uint8_t marker = read_marker(reader);
   if (marker == site_totals_marker) {
     frame.site_totals = {read_varint(reader), read_varint(reader), read_varint(reader)};
+    marker = read_marker(reader);
+  }
+  if (marker == term_starts_marker) {
+    for (uint64_t count = read_varint(reader, TermStarts::capacity()); count > 0 && reader.is_valid(); --count) {
+      const auto read_uint32 = [&] { return static_cast<uint32_t>(read_varint(reader, UINT32_MAX)); };
+      frame.term_starts.push_back({{Epoch{read_uint32()}, read_uint32()}, read_varint(reader), read_varint(reader)});
+    }
     marker = read_marker(reader);
   }
   if (marker == agent_version_marker)
@@ -322,7 +332,8 @@ void write_frame(const SettingsFrame& frame, ByteWriter& writer) {
   writer.write(FrameType::settings);
   write_varint(frame.version, writer);
   writer.write(static_cast<uint8_t>((frame.is_fifo ? fifo_bit : 0) | (frame.uses_late_binding ? late_binding_bit : 0) |
-                                    (frame.duplicates_sparse_flows ? duplication_bit : 0)));
+                                    (frame.duplicates_sparse_flows ? duplication_bit : 0) |
+ (frame.has_term_start_in_retained ? term_start_bit : 0)));
   write_varint(frame.retained.begin, writer);
   write_varint(frame.retained.size(), writer);
   ChannelMask mask = 0;
@@ -362,6 +373,14 @@ void write_frame(const AttachmentFrame& frame, ByteWriter& writer) {
     writer.write(site_totals_marker);
     const auto& [delivered_bytes, acknowledged_count, acknowledged_bytes] = *frame.site_totals;
     for (const uint64_t value : {delivered_bytes, acknowledged_count, acknowledged_bytes}) write_varint(value, writer);
+  }
+  if (!frame.term_starts.empty()) {
+    writer.write(term_starts_marker);
+    write_varint(frame.term_starts.size(), writer);
+    for (const auto& [term, next_sequence, settled_count] : frame.term_starts) {
+      for (const uint64_t value : {uint64_t{to_underlying(term.epoch)}, uint64_t{term.claim_index}, next_sequence, settled_count})
+        write_varint(value, writer);
+    }
   }
   if (frame.agent_version.empty()) return;
   writer.write(agent_version_marker);

@@ -139,6 +139,8 @@ struct SettingsFrame {
   bool duplicates_sparse_flows = false;
   // The packets that the agent had numbered and that were not acknowledged when the term began.
   SequenceRange retained;
+  // Some of them were numbered after one of the TermStarts, which follow in the attachment.
+  bool has_term_start_in_retained = false;
   // Set for each open channel.
   std::array<std::optional<ChannelSettings>, max_channel_count> channels;
 };
@@ -164,6 +166,8 @@ struct AttachmentFrame {
   std::optional<SiteTotals> site_totals;
   // Likewise. The text of the agent's software version, of at most max_agent_version_size bytes, or empty.
   ByteView agent_version;
+  // Likewise.
+  TermStarts term_starts;
 };
 
 // A part of a document of site_documents.h. It is the last frame of a datagram, and release 0.3.0 takes it for padding.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <cstdint>
 
 #include "base/ids.h"
@@ -33,5 +34,19 @@ struct SiteTotals {
 
   friend bool operator==(const SiteTotals&, const SiteTotals&) = default;
 };
+
+// Where the site stood when it began a term. That term's owner may have failed before it had told the holder.
+struct TermStart {
+  Term term;
+  // The site has sent no upstream packet from this sequence number on in an earlier term.
+  SequenceNumber next_sequence = 0;
+  // See SiteReport::settled_before_term.
+  uint64_t settled_count = 0;
+
+  friend bool operator==(const TermStart&, const TermStart&) = default;
+};
+
+// The latest terms before the current one that the site has begun in its session, in ascending order.
+using TermStarts = boost::container::static_vector<TermStart, 3>;
 
 }  // namespace stackbond

@@ -82,7 +82,8 @@ struct Claim {
   STACKBOND_FIELDS(bundle_id, term, incarnation, session_id, addresses, position, shard_id, account);
 };
 
-// The copy of the Account of an owner that has lost the bundle. Any gateway thread of the shard takes it, in any role.
+// The copy of the Account of an owner that has lost the bundle, or has added to an earlier term. Any gateway thread of
+// the shard takes it, in any role.
 struct FinalAccount {
   ShardId shard_id{};
   BundleId bundle_id{};

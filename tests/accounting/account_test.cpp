@@ -173,6 +173,24 @@ TEST(AccountTest, LimitOfTheRowsKeepsWhatAFailedHolderHasHandedOut) {
   }
 }
 
+// The paused holder had handed out 5 more packets, of which the site got 2, and has dropped 8 since.
+TEST(AccountTest, LateRowOfAReplacedHolderCountsAfterItsTermWasFolded) {
+  Account account = make_account({make_term(1, {.handed_count = 50, .writer = first_holder})},
+                                 {{.key = first_holder, .entered_count = 50, .handed_count = 50}});
+  for (uint32_t epoch = 2; epoch < 30; ++epoch) {
+    account.merge_term(first_generation,
+                       make_term(epoch, {.is_final = true, .writer = second_holder},
+                                 {.report = SiteReport{.delivered_count = 52, .settled_before_term = 52}}));
+    account.limit_rows(first_generation, second_holder.process);
+    ASSERT_EQ(count_explained_packets(account), 52);
+  }
+  account.merge_account(
+      make_account({make_term(1, {.handed_count = 55, .is_final = true, .writer = first_holder})},
+                   {{.key = first_holder, .entered_count = 63, .handed_count = 55, .queue_dropped_count = 8}}));
+  EXPECT_EQ(count_explained_packets(account), 63);
+  EXPECT_EQ(count_unconfirmed_packets(account), 3);
+}
+
 TEST(AccountTest, DecodesAnyInputWithoutFailing) {
   std::mt19937_64 random(1);
   const Bytes valid_bytes =
@@ -269,6 +287,28 @@ TEST(SiteLimiterTest, ReportAfterATakeoverIsBounded) {
   EXPECT_EQ(report.passed_count, max_uncopied_packet_count + 1);
   EXPECT_EQ(limiter.limit_totals({100, 2, 30}), (SiteTotals{100, 2, 30}));
   EXPECT_LT(limiter.limit_totals({huge_count}).delivered_bytes, uint64_t{1} << 33);
+}
+
+// The second owner has reported nothing. Each case has the site's start of that term, and the packets that were lost.
+TEST(SiteLimiterTest, TermStartsTellWhichFailedTermHasDeliveredThePackets) {
+  const auto make_starts = [](uint64_t count) { return TermStarts{{{Epoch{1}, 0}}, {{Epoch{2}, 0}, 0, count}}; };
+  const std::array<std::pair<TermStarts, uint64_t>, 5> cases{{
+      {make_starts(10), 2},
+      {make_starts(13), 5},
+      {make_starts(0), 2},
+      {make_starts(huge_count), 6},
+      {TermStarts{{{Epoch{1}, 0}}}, 6},
+  }};
+  for (const auto& [starts, lost_count] : cases) {
+    Account account = make_account(
+        {make_term(1, {.handed_count = 10, .writer = first_holder}, {.report = SiteReport{.delivered_count = 10}}),
+         make_term(2, {.handed_count = 6, .is_final = true, .follows_takeover = true}), make_term(3)});
+    SiteLimiter limiter(account, first_generation);
+    limiter.limit_report({.delivered_count = 14, .settled_before_term = 14}, 0);
+    for (const TermRow& row : limiter.take_missing_reports(starts)) account.merge_term(first_generation, row);
+    EXPECT_EQ(count_explained_packets(account), 14 + lost_count);
+    EXPECT_FALSE(limiter.has_missing_reports());
+  }
 }
 
 TEST(SiteLimiterTest, RandomReportsLowerNoCounterAndInventNoPacket) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "multilink/mtu_prober.h"
+#include "multilink/outgoing_datagram.h"
 #include "wire/frames.h"
 
 namespace stackbond {
@@ -39,6 +41,19 @@ TEST(ChannelReport, FrameStartsLikePaddingAndMayBePadded) {
   EXPECT_THAT(frames.attachment->value, testing::ElementsAreArray(report));
   EXPECT_TRUE(frames.attachment->agent_version.empty());
   EXPECT_FALSE(parse_frames(writer.get_written().first(100), frames));
+}
+
+TEST(ChannelReport, LargestAttachmentFitsTheSmallestDatagram) {
+  const Bytes report(max_channel_report_size, 7);
+  const Bytes agent_version(max_agent_version_size, '1');
+  constexpr uint64_t count = uint64_t{1} << 62;
+  const TermStarts starts(TermStarts::capacity(), {{Epoch{UINT32_MAX}, UINT32_MAX}, count, count + 1});
+  OutgoingDatagram datagram(MtuProber::min_size);
+  write_frame(AttachmentFrame{count, report, SiteTotals{count, count, count}, agent_version, starts}, datagram.writer);
+  Frames frames;
+  ASSERT_TRUE(parse_frames(datagram.writer.get_written(), frames));
+  EXPECT_EQ(frames.attachment->term_starts, starts);
+  EXPECT_THAT(frames.attachment->agent_version, testing::ElementsAreArray(agent_version));
 }
 
 TEST(ChannelReport, AgentVersionFollowsWithOrWithoutTotalsAndIsBounded) {
