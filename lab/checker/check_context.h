@@ -27,6 +27,9 @@ struct Interval {
   friend bool operator==(const Interval&, const Interval&) = default;
 };
 
+// The counts of a daemon or a site have reached the holder this long after a fault has ended.
+inline constexpr Duration usage_delay = 3s;
+
 inline Duration get_run_end(const Scenario& scenario) { return scenario.duration + drain_duration; }
 
 // A fault without a duration outlasts the run.
@@ -39,9 +42,11 @@ struct DeploymentHistory {
   std::vector<ServerFaulted> server_faults;
   std::vector<std::pair<OutageKind, Interval>> outages;
   std::vector<std::pair<ServerId, Interval>> server_impairments;
+  std::vector<std::pair<ServerId, Interval>> server_crashes;
   std::vector<std::pair<GatewayId, Interval>> gateway_impairments;
   std::vector<std::pair<GatewayId, Interval>> gateway_faults;
   std::vector<std::pair<GatewayId, Interval>> gateway_crashes;
+  std::vector<std::pair<GatewayId, Interval>> gateway_pauses;
   std::vector<std::pair<Duration, CoreLinkFailed>> core_link_failures;
   std::vector<Interval> route_delays;
   std::vector<std::pair<ShardId, Interval>> listed_outages;

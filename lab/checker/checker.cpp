@@ -104,9 +104,10 @@ class SiteChecks {
             : std::vector<Interval>();
     const LossExcuses excuses(history, continuity_.get_shard(), intervals, context.plan.scenario);
     const bool has_gateway_failed = has_gateway_fault || !intervals.empty();
+    const bool may_lose_counts = continuity_.get_owners().may_lose_counts(continuity_.get_shard(), history);
     const CounterAllowance allowance{
         continuity_.is_settled(history, context), has_lost_power || has_gateway_failed,
-        has_lost_power && may_lose_owner_counts(history) && !excuses.get_failover_intervals().empty()};
+        may_lose_counts && !excuses.get_failover_intervals().empty()};
     const LossBounds down = downstream_.compute_loss_bounds(excuses);
     for (const Direction direction : both_directions) {
       const auto& matcher = direction == Direction::up ? upstream_.get_matcher() : downstream_.get_matcher();
@@ -118,8 +119,8 @@ class SiteChecks {
     const LossBounds up =
         upstream_.compute_loss_bounds(context.time, allowance.is_settled, excuses.get_failover_intervals());
     check_counters(counters_.up, up, allowance, context);
-    usage_.finish(counters_.down, downstream_.get_matcher().get_byte_totals(), has_lost_power, history, context);
-    usage_.finish(counters_.up, upstream_.get_matcher().get_byte_totals(), has_lost_power, history, context);
+    usage_.finish(counters_.down, downstream_.get_matcher().get_byte_totals(), may_lose_counts, history, context);
+    usage_.finish(counters_.up, upstream_.get_matcher().get_byte_totals(), may_lose_counts, history, context);
     upstream_.discard_early_skips(counters_.up.policed_count, rate_plan_.get_excesses());
     upstream_.finish(allowance.allows_uncounted_deliveries ? UINT64_MAX : counters_.up.unconfirmed_count,
                      list_gateway_failures(history, intervals), context);
@@ -204,6 +205,7 @@ class Sink final : public EventSink {
 
   void handle_event(const Event& event, const ServerImpaired& data) {
     history_.server_impairments.emplace_back(data.server, Interval{event.time, data.end});
+    if (data.is_crash != 0) history_.server_crashes.push_back(history_.server_impairments.back());
   }
 
   void handle_event(const Event& event, const GatewayImpaired& data) {
@@ -213,6 +215,7 @@ class Sink final : public EventSink {
   void handle_event(const Event& event, const GatewayFaulted& data) {
     history_.gateway_faults.emplace_back(data.gateway, Interval{event.time, data.end});
     if (data.is_crash != 0) history_.gateway_crashes.push_back(history_.gateway_faults.back());
+    if (data.is_pause != 0) history_.gateway_pauses.push_back(history_.gateway_faults.back());
   }
 
   void handle_event(const Event& event, const LimitExceeded& data) {

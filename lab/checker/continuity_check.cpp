@@ -88,7 +88,7 @@ void ContinuityCheck::handle_event(const SessionEnded& /*event*/, const CheckCon
 void ContinuityCheck::handle_event(const PowerLost& /*event*/, const CheckContext& context) {
   close_session(context.time);
   close_gaps(context);
-  has_lost_power_ = true;
+  owners_.add_power_loss(context.time);
   owner_changes_.push_back({context.time, no_server});
 }
 

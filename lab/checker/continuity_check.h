@@ -43,7 +43,7 @@ class ContinuityCheck {
   [[nodiscard]] ShardId get_shard() const { return shard_; }
   [[nodiscard]] const OwnerHistory& get_owners() const { return owners_; }
   [[nodiscard]] bool has_session() const { return has_session_; }
-  [[nodiscard]] bool has_lost_power() const { return has_lost_power_; }
+  [[nodiscard]] bool has_lost_power() const { return owners_.has_lost_power(); }
   // True if the site had a session, one term and no outage for long enough to settle its counters by `context.time`.
   [[nodiscard]] bool is_settled(const DeploymentHistory& history, const CheckContext& context) const;
   // Starts to load what each packet needs.
@@ -95,7 +95,6 @@ class ContinuityCheck {
 
   ShardId shard_{};
   bool has_session_ = false;
-  bool has_lost_power_ = false;
   std::vector<OwnerChange> owner_changes_;
   OwnerHistory owners_;
   // In ascending order.

@@ -236,6 +236,8 @@ struct ServiceOutage {
 struct ServerImpaired {
   Duration end{};
   ServerId server{};
+  // The fault ended the process.
+  uint8_t is_crash = 0;
 };
 struct GatewayImpaired {
   Duration end{};
@@ -248,6 +250,7 @@ struct GatewayFaulted {
   GatewayId gateway{};
   // The fault ended the process.
   uint8_t is_crash = 0;
+  uint8_t is_pause = 0;
 };
 
 // The values of ledger::ShardRecord::Source.
@@ -261,6 +264,7 @@ struct ShardObserved {
   GatewayId standby{};
   StateSource source{};
   uint64_t tenure = 0;
+  uint64_t unobserved_ms = 0;
 };
 
 inline constexpr Duration min_link_detection_time = 50ms;

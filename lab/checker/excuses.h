@@ -26,6 +26,12 @@ class OwnerHistory {
   void add_term(const TermStarted& event, Duration time);
   void add_commit(const OwnerCommitted& event, Duration time);
   void add_session_end(Duration time) { session_end_times_.push_back(time); }
+  void add_power_loss(Duration time) { power_loss_times_.push_back(time); }
+
+  [[nodiscard]] bool has_lost_power() const { return !power_loss_times_.empty(); }
+  // Returns whether an owner's process has ended before a surviving holder had its last counts, and the site has lost
+  // power before it could tell them to the next owner.
+  [[nodiscard]] bool may_lose_counts(ShardId shard, const DeploymentHistory& history) const;
 
   // Returns the start of the first term after `time` that lasted for max_flight_time, or Duration::max().
   [[nodiscard]] Duration find_lasting_term_time(Duration time) const;
@@ -58,6 +64,7 @@ class OwnerHistory {
   // In ascending order.
   std::vector<Duration> term_times_;
   std::vector<Duration> session_end_times_;
+  std::vector<Duration> power_loss_times_;
 };
 
 // What a daemon has sent may be in flight to the site for this long.

@@ -239,7 +239,7 @@ std::optional<MissingPacket> DownstreamCheck::handle_delivery(const PacketDelive
                                                               const CheckContext& context) {
   const std::optional<MissingPacket> packet = matcher_.match_delivery(event, context);
   advance_sequence({event.sequence, event.sequence + 1}, context);
-  if (packet) latest_offer_time_ = std::max(latest_offer_time_, packet->offer_time);
+  if (packet && event.packet.id >= latest_delivery_.id) latest_delivery_ = {event.packet.id, packet->offer_time};
   return packet;
 }
 
@@ -257,7 +257,7 @@ void DownstreamCheck::handle_event(const PacketsSkipped& event, const CheckConte
   // Only the owner knows which packet had the number, and since when. The skip is early if every candidate is recent.
   const Duration latest_legal_time = context.time - min_skip_delay;
   const auto is_old = [&](const auto& entry) { return entry.second.offer_time <= latest_legal_time; };
-  if (latest_offer_time_ <= latest_legal_time && std::ranges::any_of(matcher_.get_missing().list_packets(), is_old))
+  if (latest_delivery_.offer_time <= latest_legal_time && std::ranges::any_of(matcher_.get_missing().list_packets(), is_old))
     return;
   context.report_violation(ViolationKind::early_skip, event.range.size(),
                            "down sequences [{}, {}) were skipped ({}) less than {} ms after they were numbered",
@@ -271,6 +271,7 @@ void DownstreamCheck::handle_event(const TermStarted& event, const CheckContext&
                              term_.claim_index);
   }
   term_ = event.term;
+  if (matcher_.get_delivered_count() > 0) term_ends_.push_back(latest_delivery_);
   next_sequence_ = 0;
 }
 
@@ -302,9 +303,34 @@ void DownstreamCheck::advance_sequence(SequenceRange range, const CheckContext& 
   next_sequence_ = std::max(next_sequence_, range.end);
 }
 
+// A failed holder's uncopied packets are in no count. If the owner has failed too, each of them that has overtaken a
+// queued packet and reached the site takes that packet's place in the counts. The outage then starts before the queue.
+uint64_t DownstreamCheck::count_hidden_packets(const LossExcuses& excuses) {
+  uint64_t hidden_count = 0;
+  for (const Interval& interval : excuses.get_failover_intervals()) {
+    const auto end = std::find_if(term_ends_.rbegin(), term_ends_.rend(), [&](const LatestDelivery& delivery) {
+      return interval.contains(delivery.offer_time);
+    });
+    if (end == term_ends_.rend()) continue;
+    uint64_t queued_count = 0;
+    uint32_t last_queued_id = 0;
+    uint64_t later_missing_count = 0;
+    for (const auto& [id, packet] : matcher_.get_missing().list_packets()) {
+      if (packet.offer_time >= interval.begin) {
+        later_missing_count += id < end->id ? 1 : 0;
+      } else {
+        last_queued_id = std::max(last_queued_id, id);
+        queued_count += excuses.is_listed(packet.offer_time) && !excuses.covers_packet(packet) ? 1 : 0;
+      }
+    }
+    hidden_count = std::max(hidden_count, std::min(queued_count, compute_excess(end->id, last_queued_id + later_missing_count)));
+  }
+  return hidden_count;
+}
+
 LossBounds DownstreamCheck::compute_loss_bounds(const LossExcuses& excuses) {
   const uint64_t missing_count = matcher_.get_missing().list_packets().size();
-  const auto excused_count = static_cast<uint64_t>(std::ranges::count_if(
+  const auto excused_count = count_hidden_packets(excuses) + static_cast<uint64_t>(std::ranges::count_if(
       matcher_.get_missing().list_packets(), [&](const auto& entry) { return excuses.covers_packet(entry.second); }));
   return {matcher_.get_delivered_count(), compute_excess(skipped_count_, excused_count), missing_count,
           missing_count - excused_count, missing_count};

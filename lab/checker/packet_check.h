@@ -137,14 +137,23 @@ class DownstreamCheck {
   LossBounds compute_loss_bounds(const LossExcuses& excuses);
 
  private:
+  // The latest offer among the delivered packets.
+  struct LatestDelivery {
+    uint32_t id = 0;
+    Duration offer_time{};
+  };
+
   void advance_sequence(SequenceRange range, const CheckContext& context);
+  uint64_t count_hidden_packets(const LossExcuses& excuses);
 
   PacketMatcher matcher_;
   Term term_;
   SequenceNumber next_sequence_ = 0;
   uint64_t skipped_count_ = 0;
-  // The latest offer time among the delivered packets. Every later sequence number was assigned after it.
-  Duration latest_offer_time_{};
+  // Every later sequence number was assigned after its offer.
+  LatestDelivery latest_delivery_;
+  // Its value at the end of each term.
+  std::vector<LatestDelivery> term_ends_;
 };
 
 struct CounterAllowance {

@@ -19,6 +19,8 @@ constexpr Duration restart_duration = 1s;
 constexpr Duration route_change_duration = 200ms;
 // A gateway has connected to the servers again this long after a fault.
 constexpr Duration reconnection_duration = 1s;
+// A longer pause of a holder is an outage.
+constexpr Duration max_unlisted_pause = 450ms;
 // A bundle may be without an owner for this long after another fault.
 constexpr Duration recovery_duration = 3s;
 
@@ -126,6 +128,21 @@ std::vector<Interval> list_outages(const DeploymentHistory& history, ShardId sha
   return outages;
 }
 
+// A paused gateway sends no probe, so it cannot tell whether its link worked. It adds such a pause to `unobserved_ms`.
+std::vector<Interval> list_reported_pauses(const DeploymentHistory& history, ShardId shard, GatewayId gateway) {
+  const std::vector<Period> periods = list_periods(history, shard);
+  std::vector<Interval> pauses;
+  for (const Interval& pause : select_intervals(history.gateway_pauses, gateway)) {
+    const auto period = std::ranges::find_if(periods, [&](const Period& other) { return pause.begin < other.interval.end; });
+    const auto added_ms = static_cast<int64_t>(periods.back().record.unobserved_ms - period->record.unobserved_ms);
+    if (period->record.holder == gateway && pause.get_length() <= max_unlisted_pause &&
+        added_ms * 1ms + history.time_tolerance >= pause.get_length()) {
+      pauses.push_back(widen_interval(pause, min_link_detection_time));
+    }
+  }
+  return pauses;
+}
+
 bool has_gateway_restart(const Scenario& scenario) {
   return std::ranges::any_of(scenario.faults, [](const Fault& fault) {
     return fault.kind == FaultKind::rolling_restart && fault.restarts_gateways;
@@ -204,10 +221,12 @@ LossExcuses::LossExcuses(const DeploymentHistory& history, ShardId shard, std::s
       const Interval interval = widen_interval(crash, takeover_duration);
       std::ranges::copy(intersect_intervals({&interval, 1}, listed_outages_), std::back_inserter(intervals.crashes));
     }
+    std::vector<Interval> reported = list_reported_pauses(history, shard, gateway);
+    reported.insert(reported.end(), listed_outages_.begin(), listed_outages_.end());
     for (const auto& [failure, detection_time] : find_link_failures(history, gateway, scenario)) {
       const Interval interval = widen_interval(failure, history.time_tolerance);
       const bool is_detected = failure.get_length() >= detection_time;
-      std::ranges::copy(is_detected ? intersect_intervals({&interval, 1}, listed_outages_) : std::vector{interval},
+      std::ranges::copy(is_detected ? intersect_intervals({&interval, 1}, reported) : std::vector{interval},
                         std::back_inserter(intervals.link_failures));
     }
   }

@@ -41,6 +41,7 @@ class LossExcuses {
               const Scenario& scenario);
 
   [[nodiscard]] bool covers_packet(const MissingPacket& packet) const;
+  [[nodiscard]] bool is_listed(Duration time) const { return contains_time(listed_outages_, time); }
   // Returns the listed parts of `uncounted_intervals`.
   [[nodiscard]] std::span<const Interval> get_failover_intervals() const { return failover_intervals_; }
 

@@ -5,9 +5,6 @@
 namespace stackbond::lab {
 namespace {
 
-// The counts of a daemon have reached the holder this long after its fault has ended.
-constexpr Duration usage_delay = 3s;
-
 bool is_lower(const UsageRead& later, const UsageRead& earlier) {
   return later.packet_count < earlier.packet_count || later.byte_count < earlier.byte_count;
 }
@@ -25,25 +22,12 @@ bool has_recent_fault_change(const DeploymentHistory& history, Duration time) {
 
 }  // namespace
 
-bool may_lose_owner_counts(const DeploymentHistory& history) {
-  return std::ranges::any_of(history.server_impairments, [&](const auto& server) {
-    const Interval interval{server.second.begin - usage_delay, server.second.end};
-    const auto is_gateway_down = [&](const auto& gateway) { return gateway.second.overlaps(interval); };
-    // An earlier fault may have cut this server off from the holder.
-    const auto is_earlier_fault = [&](const auto& other) {
-      return other.first == server.first && other.second.begin < server.second.begin && other.second.overlaps(interval);
-    };
-    return std::ranges::any_of(history.gateway_impairments, is_gateway_down) ||
-           std::ranges::any_of(history.server_impairments, is_earlier_fault);
-  });
-}
-
 void UsageCheck::handle_event(const UsageRead& event, const CheckContext& context) {
   const UsageRead earlier = std::exchange(latest_usage_[event.direction], event);
   if (is_lower(event, earlier)) decreases_[event.direction].push_back({context.time, earlier, event});
 }
 
-void UsageCheck::finish(const CountersRead& counters, const ByteTotals& bytes, bool has_lost_power,
+void UsageCheck::finish(const CountersRead& counters, const ByteTotals& bytes, bool may_lose_counts,
                         const DeploymentHistory& history, const CheckContext& context) const {
   const std::string_view direction = get_name(counters.direction);
   if (counters.billed_bytes > bytes.sent) {
@@ -55,7 +39,7 @@ void UsageCheck::finish(const CountersRead& counters, const ByteTotals& bytes, b
   const uint64_t unconfirmed_bytes =
       counters.direction == Direction::up ? counters.unconfirmed_count * max_packet_size : 0;
   if (counters.billed_bytes + unconfirmed_bytes < bytes.received &&
-      !(has_lost_power && may_lose_owner_counts(history)) && !has_recent_fault_change(history, context.time)) {
+      !may_lose_counts && !has_recent_fault_change(history, context.time)) {
     context.report_violation(ViolationKind::unbilled_bytes, bytes.received - counters.billed_bytes,
                              "{} bytes are billed {}, but {} were received", counters.billed_bytes, direction,
                              bytes.received);

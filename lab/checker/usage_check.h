@@ -4,15 +4,13 @@
 
 namespace stackbond::lab {
 
-// An owner's last counts end with it if the holder does not get them, or fails too. Only the site then has them.
-bool may_lose_owner_counts(const DeploymentHistory& history);
-
 // Holds the usage that an operator reads against the bytes of one site.
 class UsageCheck {
  public:
   void handle_event(const UsageRead& event, const CheckContext& context);
   // `counters` were read after the drain. Checks that received <= billed <= sent, and that no figure has fallen.
-  void finish(const CountersRead& counters, const ByteTotals& bytes, bool has_lost_power,
+  // `may_lose_counts` is the result of OwnerHistory::may_lose_counts().
+  void finish(const CountersRead& counters, const ByteTotals& bytes, bool may_lose_counts,
               const DeploymentHistory& history, const CheckContext& context) const;
 
  private:

@@ -31,7 +31,7 @@ struct DeploymentState {
 };
 
 // Records a ServerImpaired or a GatewayImpaired, or nothing for another host.
-void record_impairment(FabricHost host, Interval interval, EventSink& sink);
+void record_impairment(FabricHost host, Interval interval, EventSink& sink, bool is_crash = false);
 
 // Call it once with every fault that the deployment applied, and every state in the order of time. `ledger_hosts` has
 // the host of each ledger member, and is empty if no fault of a host or a link affects the ledger.

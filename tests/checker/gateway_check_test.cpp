@@ -113,6 +113,36 @@ TEST_F(GatewayCheck, ExcusesAnUnlistedLinkFailureOnlyBelow50Milliseconds) {
   EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
 }
 
+TEST_F(GatewayCheck, ExcusesALinkFailureWithinAShortPauseOnlyIfTheRecordCountsThatPause) {
+  events_.push_back({10100ms, 0, GatewayFaulted{10300ms, GatewayId{1}, /*is_crash=*/0, /*is_pause=*/1}});
+  events_.push_back({10150ms, 0, CoreLinkFailed{10250ms, GatewayId{1}}});
+  ShardObserved record{shard, GatewayId{1}, GatewayId{2}, StateSource::ledger, 1, /*unobserved_ms=*/100};
+  events_.push_back({11s, 0, record});
+  EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
+  record.unobserved_ms = 200;
+  events_.push_back({12s, 0, record});
+  EXPECT_EQ(check_events({.lost_count = 2}), Violations{});
+  EXPECT_EQ(check_events({.lost_count = 1}), one_uncounted);
+}
+
+// Packets 3 and 4 wait in the owner's queue. Packet 5, which no copy of the holder has, overtakes them.
+TEST_F(GatewayCheck, ExcusesOneQueuedPacketForEachUncopiedDeliveryInAnExtendedOutage) {
+  time_ = 9s;
+  for (const uint32_t id : {3, 4}) offer_packet(Direction::down, id);
+  time_ = 9900ms;
+  offer_packet(Direction::down, 5, /*flow=*/1);
+  deliver_downstream(5, 0);
+  events_.push_back({11s, 0, TermStarted{{Epoch{2}}, ServerId{2}}});
+  events_.push_back({10s, 0, ServerImpaired{14s, ServerId{1}}});
+  fail_gateway();
+  move_shard(StateSource::replica);
+  list_outage(9500ms);
+  EXPECT_EQ(check_events({.delivered_count = 1, .lost_count = 3, .failover_count = 1}), one_uncounted);
+  list_outage(6s);
+  EXPECT_EQ(check_events({.delivered_count = 1, .lost_count = 3, .failover_count = 1}), Violations{});
+  EXPECT_EQ(check_events({.delivered_count = 1, .lost_count = 2, .failover_count = 1}), one_uncounted);
+}
+
 TEST_F(GatewayCheck, ExcusesNoPacketThatPassedAPartlyFailedLink) {
   events_.push_back({10s, 0, CoreLinkFailed{11s, GatewayId{1}}});
   list_outage();

@@ -26,15 +26,26 @@ TEST_F(UsageCheckTest, RequiresBilledBytesBetweenReceivedAndSent) {
 }
 
 TEST_F(UsageCheckTest, AllowsUnbilledBytesOnlyIfBothTheOwnerAndTheSiteMayHaveLostThem) {
-  const Violations unbilled{{"unbilled_bytes", 1}};
-  events_.push_back({7s, 0, ServerImpaired{9s, ServerId{1}}});
-  events_.push_back({7500ms, 0, ServerImpaired{9s, ServerId{2}}});
-  events_.push_back({7500ms, 0, PowerLost{}});
-  EXPECT_EQ(check_billed_bytes(199), unbilled);
-  events_.push_back({8s, 0, ServerImpaired{9s, ServerId{1}}});
-  EXPECT_EQ(check_billed_bytes(199), Violations{});
-  std::erase_if(events_, [](const Event& event) { return std::holds_alternative<PowerLost>(event.data); });
-  EXPECT_EQ(check_billed_bytes(199), unbilled);
+  const std::vector<Event> earlier_events = events_;
+  const auto is_excused = [&](std::initializer_list<Event> faults) {
+    events_ = earlier_events;
+    events_.insert(events_.end(), faults);
+    return !check_billed_bytes(199).contains("unbilled_bytes");
+  };
+  const Event power_loss{7500ms, 0, PowerLost{}};
+  const Event owner_crash{8s, 0, ServerImpaired{9s, ServerId{1}, /*is_crash=*/1}};
+  const Event holder_fault{7s, 0, GatewayImpaired{9s, GatewayId{1}}};
+  const Event shard{1s, 0, ShardAssigned{ShardId{1}}};
+  EXPECT_TRUE(is_excused({shard, power_loss, owner_crash, holder_fault}));
+  EXPECT_TRUE(is_excused({shard, power_loss, owner_crash, {7s, 0, ServerImpaired{9s, ServerId{1}}}}));
+  EXPECT_FALSE(is_excused({shard, owner_crash, holder_fault}));
+  EXPECT_FALSE(is_excused({shard, power_loss, owner_crash}));
+  EXPECT_FALSE(is_excused({shard, power_loss, owner_crash, {7s, 0, GatewayImpaired{9s, GatewayId{2}}}}));
+  EXPECT_FALSE(is_excused({shard, power_loss, holder_fault, {8s, 0, ServerImpaired{9s, ServerId{1}}}}));
+  EXPECT_FALSE(is_excused({shard, power_loss, holder_fault, {8s, 0, ServerImpaired{9s, ServerId{2}, /*is_crash=*/1}}}));
+  // The site has had the time to tell the next owner.
+  EXPECT_FALSE(is_excused(
+      {shard, owner_crash, holder_fault, {9s, 0, TermStarted{{Epoch{2}, 0}, ServerId{2}}}, {13s, 0, PowerLost{}}}));
 }
 
 TEST_F(UsageCheckTest, ReportsEachDecreaseOfAFigure) {
