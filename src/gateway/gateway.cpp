@@ -3,6 +3,7 @@
 #include <set>
 
 #include "gateway/counters/fence_report.h"
+#include "gateway/counters/address_archive.h"
 #include "gateway/gateway_query.h"
 #include "ledger/fenced_records.h"
 
@@ -88,6 +89,7 @@ class Gateway::Impl {
     TimePoint deadline = std::min(acceptor_.poll(now), now + timing::heartbeat_interval);
     for (auto& [shard_id, shard] : shards_) {
       deadline = std::min(deadline, shard.poll());
+      address_archive_.save_changes(shard_id);
       const Shard::Announcement announcement = shard.get_announcement();
       if (std::exchange(announcements_[shard_id], announcement) != announcement) has_route_change_ = true;
       if (shard.take_prefix_change()) has_route_change_ = true;
@@ -156,6 +158,7 @@ class Gateway::Impl {
     if (!directory.is_loaded() || std::exchange(directory_version_, directory.get_version()) == directory.get_version())
       return;
     has_route_change_ = true;
+    address_archive_.check_ledger();
     for (const auto& [shard_id, placement] : directory.get_shards()) {
       if (get_thread_index(shard_id, options_.thread_count) != options_.thread_index) continue;
       shards_.try_emplace(shard_id, context_, shard_id, placement);
@@ -273,6 +276,7 @@ class Gateway::Impl {
   std::function<void(GatewayQuery)> pass_query_;
   StreamAcceptor acceptor_;
   ShardContext context_;
+  AddressArchive address_archive_{context_};
   ThreadLoadMeter load_meter_;
   // The shards of this thread. None is ever removed.
   std::map<ShardId, Shard> shards_;

@@ -385,15 +385,14 @@ TEST_F(UncountedLossTest, StandbyAndEveryServerCrash) {
   finish_and_expect_pass(simulation);
 }
 
-// A known issue: the new process has no role in the shard, and so does not know the subscriber's address.
+// The new process has no role in the shard, so only its predecessor has known the subscriber's address.
 TEST_F(UncountedLossTest, LateRouterSendsToARestartedGateway) {
   plan.is_crash_announced = true;
   plan.scenario.servers.gateway_count = 3;
   plan.disturbances.push_back(
       {.kind = DisturbanceKind::route_delay, .start = 1s, .duration = 6s, .route_delay = 700ms});
   add_fault(plan, FaultKind::gateway_crash, 2500ms, 10ms);
-  const Report report = Simulation(plan).finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report["violations"]["uncounted_loss"], 0), "uncounted_loss");
+  run_and_expect_pass(plan);
 }
 
 TEST_F(UncountedLossTest, StandbyExitsWhileCutOff) {

@@ -9,7 +9,7 @@ constexpr size_t max_archived_rows_per_bundle = 4;
 }  // namespace
 
 ArrivalRows::ArrivalRows(CountArchive& archive, std::string name, EpochFence& fence)
-    : archive_(archive), name_(std::move(name)) {
+    : archive_(archive), writer_(fence.get_counter_writer()), name_(std::move(name)) {
   const Bytes bytes = archive.read_bytes(name_);
   archive.remove_bytes(name_);
   std::map<BundleId, Row> previous_rows;
@@ -18,11 +18,16 @@ ArrivalRows::ArrivalRows(CountArchive& archive, std::string name, EpochFence& fe
     decode_value(reader, row);
     if (reader.is_valid()) previous_rows[row.bundle_id] = row;
   }
+  if (const auto default_row = previous_rows.extract(BundleId{})) {
+    for (const FencedBundle& bundle : fence.get_bundles()) {
+      if (bundle.addresses != SubscriberAddresses()) previous_rows.try_emplace(bundle.id, default_row.mapped());
+    }
+  }
   for (const auto& [bundle_id, row] : previous_rows) {
     const uint64_t arrived_total = archive.get_previous_arrival_count(bundle_id);
     if (arrived_total <= row.read_total) continue;
     const Account account(
-        {.key = fence.get_counter_writer().generation,
+        {.key = writer_.generation,
          .gateways = {{.key = row.key, .read_total = row.read_total, .arrived_total = arrived_total}}});
     fence.get_bundle(bundle_id).take_account(account.encode_bytes());
   }
@@ -34,6 +39,7 @@ void ArrivalRows::add_bundle(FencedBundle& bundle) {
 }
 
 void ArrivalRows::save_rows() {
+  if (Row& row = rows_[BundleId{}]; std::exchange(row.key, writer_.key) != writer_.key) unsaved_rows_.push_back(row);
   if (unsaved_rows_.empty()) return;
   if (archived_count_ + unsaved_rows_.size() > max_archived_rows_per_bundle * rows_.size()) {
     archive_.remove_bytes(name_);

@@ -61,6 +61,7 @@ FencedBundle& EpochFence::get_or_create_bundle(BundleId bundle_id, Epoch epoch, 
     addresses_.erase(bundle.addresses, bundle);
     bundle.addresses = addresses;
     addresses_.insert(addresses, bundle);
+    address_changes_.push_back(&bundle);
   } else if (epoch > bundle.epoch) {
     // A bundle of any thread may have had the addresses while this gateway did not follow the shard.
     addresses_.insert(addresses, bundle);
@@ -69,9 +70,15 @@ FencedBundle& EpochFence::get_or_create_bundle(BundleId bundle_id, Epoch epoch, 
 }
 
 void EpochFence::set_routed_prefixes(FencedBundle& bundle, std::string prefixes) {
-  if (prefixes == bundle.routed_prefixes) return;
+  // What an earlier process has known of another bundle may have replaced this one's entries.
+  if (prefixes == bundle.routed_prefixes && (bundle.epoch != Epoch{} || prefixes.empty())) return;
+  address_changes_.push_back(&bundle);
   bundle.routed_prefixes = std::move(prefixes);
   addresses_.set_routed_prefixes(std::vector<std::string>(absl::StrSplit(bundle.routed_prefixes, ' ')), bundle);
+}
+
+void EpochFence::expire_addresses() {
+  for (FencedBundle& bundle : bundles_) set_routed_prefixes(get_or_create_bundle(bundle.id, Epoch{}, {}), {});
 }
 
 FencedBundle* EpochFence::find_bundle(BundleId bundle_id) const {

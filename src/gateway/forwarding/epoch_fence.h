@@ -32,6 +32,10 @@ class EpochFence {
   FencedBundle& get_bundle(BundleId bundle_id);
   // `prefixes` are separated by spaces.
   void set_routed_prefixes(FencedBundle& bundle, std::string prefixes);
+  // Removes every routed prefix, and the addresses that only an earlier process has known.
+  void expire_addresses();
+  // Returns the bundles whose addresses or routed prefixes have changed since the previous call.
+  std::vector<const FencedBundle*> take_address_changes() { return std::exchange(address_changes_, {}); }
 
   [[nodiscard]] ShardId get_shard_id() const { return shard_id_; }
   [[nodiscard]] FencedBundle* find_bundle(BundleId bundle_id) const;
@@ -55,6 +59,7 @@ class EpochFence {
   absl::flat_hash_map<BundleId, FencedBundle*> bundles_by_id_;
   ChangeLog<FencedBundle> changes_;
   CounterWriter counter_writer_;
+  std::vector<const FencedBundle*> address_changes_;
   bool has_lost_owner_copy_ = false;
 };
 

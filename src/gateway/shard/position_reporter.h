@@ -14,6 +14,8 @@ class PositionReporter {
   // Requires that the forwarder has closed the shard, and that this gateway never serves `tenure` again.
   void collect_positions(Incarnation tenure);
   TimePoint send_positions(const ShardRecordCopy& record);
+  // Returns whether the successor has every position, or needs them no more.
+  [[nodiscard]] bool is_finished() const { return positions_.empty(); }
 
  private:
   [[nodiscard]] size_t get_batch_size() const;

@@ -29,7 +29,7 @@ constexpr Duration max_forwarding_wait = timing::stall_timeout;
 }  // namespace
 
 Shard::Shard(ShardContext& context, ShardId shard_id, const ShardDirectory::Entry& placement)
-    : context_(context), state_{context, shard_id, placement} {
+    : context_(context), state_{context, shard_id, placement}, prefix_expiry_time_(context.now + prefix_retention_time) {
   update_diversion();
 }
 
@@ -121,9 +121,7 @@ void Shard::request_lease() {
 void Shard::expire_routed_prefixes() {
   if (context_.now < prefix_expiry_time_ || state_.peer_forwarder.is_active()) return;
   prefix_expiry_time_ = no_deadline;
-  if (state_.notices) return;
-  EpochFence& fence = state_.replicator.get_fence();
-  for (FencedBundle& bundle : fence.get_bundles()) fence.set_routed_prefixes(bundle, {});
+  if (!state_.notices) get_fence().expire_addresses();
 }
 
 void Shard::check_sources() {

@@ -92,8 +92,8 @@ class Shard {
   // Return whether the core sends another holder's packets or probes here, and whether there are packets among them.
   [[nodiscard]] bool is_forwarding() const { return !is_serving() && state_.peer_forwarder.is_required(); }
   [[nodiscard]] bool is_forwarding_packets() const { return state_.peer_forwarder.is_forwarding_packets(); }
-  // Returns whether this gateway's counts would survive it, or nobody can take them.
-  [[nodiscard]] bool is_saved() const { return state_.counters.is_saved(is_serving()); }
+  // Returns whether this gateway's counts and positions would survive it, or nobody can take them.
+  [[nodiscard]] bool is_saved() const { return state_.counters.is_saved(is_serving()) && state_.position_reporter.is_finished(); }
   void add_status(management::GatewayStatus& status) const;
 
  private:
@@ -159,7 +159,7 @@ class Shard {
   std::optional<RetainedRoutes> retained_routes_;
   // The latest poll in which this gateway did not announce the shard.
   TimePoint unannounced_time_ = distant_past;
-  TimePoint prefix_expiry_time_ = no_deadline;
+  TimePoint prefix_expiry_time_;
   bool is_diverting_ = false;
   bool has_had_replica_ = false;
 };
