@@ -329,7 +329,7 @@ AccountTotals Account::compute_totals(const AccountReader& reader) const {
     for (size_t index = 0; index < remainders.size(); ++index) {
       const GatewayRow& row = section.gateways[index];
       const auto [queued_count, passed_count] = remainders[index];
-      uint64_t moving_count = row.key.process == reader.process ? queued_count : 0;
+      uint64_t moving_count = row.key.process == reader.process ? std::min(queued_count, row.get_queued_count()) : 0;
       if (reader.is_active && reader.is_active(row.key.process)) moving_count = queued_count + passed_count;
       totals.queued_count += moving_count;
       add_gateway_row(row, queued_count + passed_count - moving_count, sum);

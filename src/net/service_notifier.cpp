@@ -1,11 +1,13 @@
 #include "net/service_notifier.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdlib>
 #include <cstring>
@@ -47,20 +49,26 @@ void send_notification(const std::string& state, std::optional<int> passed_descr
   sendmsg(descriptor.get(), &message, MSG_DONTWAIT);
 }
 
+void remove_stored_descriptor(const std::string& name) { notify_service_manager("FDSTOREREMOVE=1\nFDNAME=" + name); }
+
 }  // namespace
 
 void notify_service_manager(const std::string& state) { send_notification(state, std::nullopt); }
 
 void store_descriptor(const std::string& name, int descriptor) {
-  notify_service_manager("FDSTOREREMOVE=1\nFDNAME=" + name);
+  remove_stored_descriptor(name);
   send_notification("FDSTORE=1\nFDPOLL=0\nFDNAME=" + name, descriptor);
 }
 
 FileDescriptor take_stored_descriptor(const std::string& name) {
   const char* const process_id = std::getenv("LISTEN_PID");
   const char* const names = std::getenv("LISTEN_FDNAMES");
-  if (process_id == nullptr || process_id != std::to_string(getpid()) || names == nullptr || names != name) return {};
-  return FileDescriptor(first_passed_descriptor);
+  if (process_id == nullptr || process_id != std::to_string(getpid()) || names == nullptr) return {};
+  const std::vector<std::string> passed_names = absl::StrSplit(names, ':');
+  const auto position = std::ranges::find(passed_names, name);
+  if (position == passed_names.end()) return {};
+  remove_stored_descriptor(name);
+  return FileDescriptor(first_passed_descriptor + static_cast<int>(position - passed_names.begin()));
 }
 
 ServiceNotifier::ServiceNotifier(EventLoop& loop, std::function<bool()> check_progress)

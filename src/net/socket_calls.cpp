@@ -38,6 +38,13 @@ SocketAddress bind_socket(int descriptor, const SocketAddress& address) {
   return from_native_address(&native.generic);
 }
 
+std::optional<SocketAddress> find_local_socket_address(int descriptor) {
+  NativeAddress native{};
+  socklen_t size = sizeof native;
+  if (getsockname(descriptor, &native.generic, &size) != 0) return std::nullopt;
+  return from_native_address(&native.generic);
+}
+
 size_t get_descriptor_limit() {
   rlimit limit{};
   check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "cannot read RLIMIT_NOFILE");

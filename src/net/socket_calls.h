@@ -20,6 +20,8 @@ void set_buffer_sizes(int descriptor, int size);
 // Returns the bound address, which has the chosen port if that of `address` is 0.
 SocketAddress bind_socket(int descriptor, const SocketAddress& address);
 
+// Returns nothing if `descriptor` is no socket.
+std::optional<SocketAddress> find_local_socket_address(int descriptor);
 // Returns the soft RLIMIT_NOFILE.
 size_t get_descriptor_limit();
 

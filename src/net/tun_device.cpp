@@ -29,11 +29,17 @@ OffloadHeader make_offload_header(const TcpSegmentation& segmentation) {
 
 }  // namespace
 
-TunDevice::TunDevice(const std::string& name, bool allows_segmentation)
-    : descriptor_(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC)),
+TunDevice::TunDevice(const std::string& name, bool allows_segmentation, FileDescriptor inherited)
+    : descriptor_(std::move(inherited)),
       header_size_(allows_segmentation ? sizeof(OffloadHeader) : 0),
       input_(header_size_ + 65536) {
   ifreq request{};
+  if (descriptor_.is_open() && ioctl(descriptor_.get(), TUNGETIFF, &request) == 0 && request.ifr_name == name) {
+    interface_index_ = if_nametoindex(request.ifr_name);
+    return;
+  }
+  descriptor_ = FileDescriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  request = {};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
   request.ifr_flags = IFF_TUN | IFF_NO_PI | (allows_segmentation ? IFF_VNET_HDR : 0);
   if (!descriptor_.is_open() || ioctl(descriptor_.get(), TUNSETIFF, &request) < 0) {

@@ -24,8 +24,8 @@ struct TcpSegmentation {
 class TunDevice {
  public:
   // Creates the device in the calling thread's network namespace, or attaches to a persistent one. Does not bring it
-  // up. Throws std::system_error.
-  explicit TunDevice(const std::string& name, bool allows_segmentation = false);
+  // up. It uses `inherited` if that is attached to the device. Throws std::system_error.
+  explicit TunDevice(const std::string& name, bool allows_segmentation = false, FileDescriptor inherited = {});
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] unsigned get_interface_index() const { return interface_index_; }

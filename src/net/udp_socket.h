@@ -37,6 +37,7 @@ class UdpSocket {
   explicit UdpSocket(const UdpOptions& options);
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  FileDescriptor release_descriptor() && { return std::move(descriptor_); }
   [[nodiscard]] const SocketAddress& get_local_address() const { return local_address_; }
   [[nodiscard]] bool has_per_datagram_address() const { return has_per_datagram_address_; }
   [[nodiscard]] bool is_fragmentation_allowed() const { return is_fragmentation_allowed_; }

@@ -189,6 +189,7 @@ TEST(AccountTest, LateRowOfAReplacedHolderCountsAfterItsTermWasFolded) {
                    {{.key = first_holder, .entered_count = 63, .handed_count = 55, .queue_dropped_count = 8}}));
   EXPECT_EQ(count_explained_packets(account), 63);
   EXPECT_EQ(count_unconfirmed_packets(account), 3);
+  EXPECT_EQ(account.compute_totals({.process = first_holder.process}), account.compute_totals());
 }
 
 TEST(AccountTest, DecodesAnyInputWithoutFailing) {

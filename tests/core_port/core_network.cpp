@@ -67,7 +67,7 @@ CorePortConfig CoreNetworkTest::make_config(LinkKind kind) {
 void CoreNetworkTest::open_ports(const CorePortConfig& config) {
   gateway_.run_inside([&] {
     const UnitCapabilities capabilities;
-    ports_.emplace(config, thread_count);
+    ports_.emplace(config, thread_count).start_receiving();
   });
   for (const char* text : pool_texts) ports_->add_pool(parse_prefix(text));
   for (const char* text : {"100.64.0.2/32", "2001:db8:0:2::/64"})

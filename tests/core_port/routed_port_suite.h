@@ -126,6 +126,16 @@ TEST_P(RoutedPortTest, SteersEachDestinationToItsThreadUntilItIsRemoved) {
   EXPECT_THAT(read_packets(1), testing::IsEmpty());
 }
 
+// The copy keeps the TUN device with its routes, or the Geneve socket with its port.
+TEST_P(RoutedPortTest, NextProcessContinuesWithACopyOfTheReceiveDescriptor) {
+  FileDescriptor copy(dup(ports_->find_receive_descriptor().value_or(-1)));
+  ports_.reset();
+  gateway_.run_inside([&] { ports_.emplace(make_config(GetParam()), thread_count, std::move(copy)).start_receiving(); });
+  ports_->get_port(0).add_destination(parse_prefix("100.64.0.2/32"), BundleId{1});
+  send_datagrams("100.64.0.2:7", 1);
+  EXPECT_EQ(read_packets(1).size(), 1);
+}
+
 TEST_P(RoutedPortTest, TellsApartAddressesThatPreferTheSameSlot) {
   const uint32_t first_address = parse_address("100.64.0.2:7").address.to_ipv4();
   uint32_t address = first_address + 1;

@@ -1,11 +1,14 @@
 # Each script is one test. README.md describes them.
 file(STRINGS long_scripts.txt long_scripts)
 file(GLOB scripts CONFIGURE_DEPENDS *.py)
-add_test(NAME Faults.lag_member_loss_counted_as_delivered.addresses
-  COMMAND /usr/bin/python3 -B tests/faults/lag_member_loss_counted_as_delivered.py --addresses
-  WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
-set_tests_properties(Faults.lag_member_loss_counted_as_delivered.addresses PROPERTIES LABELS faults PROCESSORS 3
-  PROCESSOR_AFFINITY ON ENVIRONMENT BIN=${PROJECT_BINARY_DIR}/bin)
+function(add_fault_variant name variant)
+  add_test(NAME Faults.${name}.${variant} COMMAND /usr/bin/python3 -B tests/faults/${name}.py --${variant}
+    WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set_tests_properties(Faults.${name}.${variant} PROPERTIES LABELS faults PROCESSORS 3 PROCESSOR_AFFINITY ON
+    ENVIRONMENT BIN=${PROJECT_BINARY_DIR}/bin)
+endfunction()
+add_fault_variant(lag_member_loss_counted_as_delivered addresses)
+add_fault_variant(gateway_crash_loses_uncounted_packets geneve)
 # These also run with FRR as the routers, under the same label.
 set(frr_scripts late_router_drops_packets_in_drain router_carrier_loss_acknowledges_lost_packets
   router_keeps_dead_default_route routers_loop_packets_in_handover slow_bfd_prolongs_takeover status_hides_router_sessions)

@@ -2,7 +2,7 @@
 """Every packet that reaches a gateway's host must be counted, also if the gateway's process is killed.
 
 The holder is paused for 100 ms first, so that packets wait in its ring, and restarts as under systemd. The routes stay
-until the kill. --control kills nothing.
+until the kill. --geneve uses that core port, and --control kills nothing.
 """
 
 import json
@@ -10,11 +10,15 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import time
 
+from fixture.geneve_group import GENEVE_PORT, GeneveDeployment
 from fixture.recorded_group import Deployment, record_trigger, sum_packet_counters
 from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.system import SetupError, run_command
+
+IS_GENEVE = "--geneve" in sys.argv
 
 
 class SupervisedDeployment(Deployment):
@@ -24,14 +28,14 @@ class SupervisedDeployment(Deployment):
         self.notification_sockets: dict[str, socket.socket] = {}
         super().__init__(site_count)
 
-    def take_stored_descriptor(self, host: str) -> tuple[str, int] | None:
-        stored = None
+    def take_stored_descriptors(self, host: str) -> dict[str, int]:
+        stored = {}
         try:
             while True:
                 message, descriptors, _, _ = socket.recv_fds(self.notification_sockets[host], 4096, 1)
                 fields = dict(line.split("=") for line in message.decode().splitlines())
                 if fields.get("FDSTORE") == "1":
-                    stored = fields["FDNAME"], descriptors[0]
+                    stored[fields["FDNAME"]] = descriptors[0]
         except BlockingIOError:
             return stored
 
@@ -46,13 +50,16 @@ class SupervisedDeployment(Deployment):
             self.notification_sockets[host] = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
             self.notification_sockets[host].bind(socket_path)
         environment = os.environ | {"RUNTIME_DIRECTORY": str(runtime_directory), "NOTIFY_SOCKET": socket_path}
-        stored = self.take_stored_descriptor(host)
-        script = f'LISTEN_FDS=1 LISTEN_FDNAMES={stored[0]} LISTEN_PID=$$ exec "$@" 3<&0' if stored else 'exec "$@"'
+        stored = self.take_stored_descriptors(host)
+        environment |= {"LISTEN_FDS": str(len(stored)), "LISTEN_FDNAMES": ":".join(stored)}
+        moves = " ".join(f"{3 + index}<&{descriptor}-" for index, descriptor in enumerate(stored.values()))
+        script = f'LISTEN_PID=$$ exec "$@" {moves}'
         command = [self.get_program(host, service), "--config", self.get_file(host, "gateway.toml")]
         with open(self.directory / f"{host}-gateway.log", "a") as log:
             self.processes[host, service] = subprocess.Popen(
-                ["ip", "netns", "exec", host, "sh", "-c", script, "sh", *command],
-                stdin=stored[1] if stored else subprocess.DEVNULL,
+                ["ip", "netns", "exec", host, "bash", "-c", script, "bash", *command],
+                stdin=subprocess.DEVNULL,
+                pass_fds=tuple(stored.values()),
                 stdout=log,
                 stderr=log,
                 env=environment,
@@ -60,10 +67,18 @@ class SupervisedDeployment(Deployment):
             )
 
 
+class SupervisedGeneveDeployment(SupervisedDeployment, GeneveDeployment):
+    pass
+
+
 def count_arrivals(group: Deployment, address: str) -> None:
     """The switch counts the flow's packets on their way from a router to a host, and no gateway's probe."""
     hosts = ", ".join(group.hosts)
     match = f"oifname {{ {hosts} }} ip saddr {group.core['address']} ip daddr {address}"
+    if IS_GENEVE:
+        # The inner addresses follow 8 bytes each of UDP and Geneve, and 12 of IPv4.
+        inner_addresses = socket.inet_aton(group.core["address"]) + socket.inet_aton(address)
+        match = f"oifname {{ {hosts} }} udp dport {GENEVE_PORT} @th,224,64 0x{inner_addresses.hex()}"
     rules = f"type filter hook forward priority 0; {match} counter name arrivals;"
     run_command("nft -f -", "switch", input=f"table bridge test {{ counter arrivals {{}}; chain c {{ {rules} }}; }}")
 
@@ -83,7 +98,7 @@ def kill_gateway(group: Deployment, host: str) -> None:
 
 
 def check_promise() -> tuple[bool, str]:
-    group = SupervisedDeployment(1)
+    group = SupervisedGeneveDeployment(1) if IS_GENEVE else SupervisedDeployment(1)
     holder = group.get_holder_host(0)
     count_arrivals(group, group.read_bundle(0)["address"])
     (stream,), _, (counters,) = record_trigger(

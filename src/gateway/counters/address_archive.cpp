@@ -22,9 +22,7 @@ AddressArchive::AddressArchive(ShardContext& context)
     if (get_thread_index(entry.shard_id, context.options.thread_count) != context.options.thread_index) continue;
     cluster_id_ = entry.cluster_id;
     shard_ids_.insert(entry.shard_id);
-    EpochFence& fence = context.forwarder.get_fence(entry.shard_id);
-    fence.set_routed_prefixes(fence.get_or_create_bundle(entry.bundle_id, Epoch{}, entry.addresses),
-                              to_byte_string(entry.routed_prefixes));
+    context.forwarder.get_fence(entry.shard_id).inherit_addresses(entry.bundle_id, entry.addresses, to_byte_string(entry.routed_prefixes));
   }
 }
 

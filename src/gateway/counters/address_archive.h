@@ -10,7 +10,7 @@ namespace stackbond {
 // process, which may get no role in their shard, and can count and forward them only if it knows their bundles.
 class AddressArchive {
  public:
-  // Gives the forwarder the previous process's addresses, with the epoch 0. No thread may have read the ledger yet.
+  // Gives the forwarder the previous process's addresses. No thread may have read the ledger yet.
   explicit AddressArchive(ShardContext& context);
 
   // Call it once the ledger's identifier is known, before any shard is polled. Under another ledger, the bundles'

@@ -26,7 +26,6 @@ void Replicator::export_changes(size_t max_count, const StateHandler& handle_sta
 
 void Replicator::import_bundle(const standby::BundleState& state) {
   FencedBundle& bundle = fence_->get_or_create_bundle(state.bundle_id, state.epoch, state.addresses);
-  fence_->set_routed_prefixes(bundle, to_byte_string(state.routed_prefixes));
   bundle.epoch = state.epoch;
   bundle.incarnation = state.incarnation;
   bundle.min_claim_index = state.min_claim_index;
@@ -34,6 +33,7 @@ void Replicator::import_bundle(const standby::BundleState& state) {
   bundle.is_released = state.is_released;
   bundle.position = state.position;
   bundle.expected_sequence = bundle.position.get_position();
+  fence_->set_routed_prefixes(bundle, to_byte_string(state.routed_prefixes));
   bundle.merge_account(state.account);
 }
 

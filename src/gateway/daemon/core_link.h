@@ -23,6 +23,10 @@ class CoreLink {
  public:
   virtual ~CoreLink() = default;
 
+  // Attaches the program that takes the downstream packets, in place of that of a crashed process.
+  virtual void start_receiving() = 0;
+  // Returns the descriptor without which that program gets no packets, if there is one. Requires start_receiving().
+  [[nodiscard]] virtual std::optional<int> find_receive_descriptor() const { return std::nullopt; }
   // Sets the deadline and writes the packets, whose results start as `failed`. Calls with different values of
   // `thread_index` may be concurrent.
   virtual void write_packets(size_t thread_index, std::span<CorePacket* const> packets,
@@ -93,11 +97,11 @@ class CoreLink {
   std::atomic<bool> has_lost_default_route_ = false;
 };
 
-// `programs` must outlive the result. Each throws std::invalid_argument or std::runtime_error.
-std::unique_ptr<CoreLink> open_core_link(const IpLinkConfig& config, const CorePrograms& programs, size_t thread_count);
+// `programs` must outlive the result. `inherited` is closed, or a previous process's receive descriptor. Each throws std::invalid_argument or std::runtime_error.
+std::unique_ptr<CoreLink> open_core_link(const IpLinkConfig& config, const CorePrograms& programs, size_t thread_count, FileDescriptor inherited);
 std::unique_ptr<CoreLink> open_core_link(const TunLinkConfig& config, const CorePrograms& programs,
-                                         size_t thread_count);
+                                         size_t thread_count, FileDescriptor inherited);
 std::unique_ptr<CoreLink> open_core_link(const GeneveLinkConfig& config, const CorePrograms& programs,
-                                         size_t thread_count);
+                                         size_t thread_count, FileDescriptor inherited);
 
 }  // namespace stackbond

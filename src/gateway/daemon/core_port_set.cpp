@@ -51,10 +51,10 @@ IpAddress get_geneve_peer(const CorePortConfig& config) {
 }  // namespace
 
 struct CorePortSet::State {
-  State(const CorePortConfig& config, size_t thread_count)
+  State(const CorePortConfig& config, size_t thread_count, FileDescriptor inherited)
       : programs(thread_count, config.ring_size, config.max_bundle_count, get_geneve_peer(config)),
         destinations(programs, thread_count),
-        link(std::visit([&](const auto& value) { return open_core_link(value, programs, thread_count); },
+        link(std::visit([&](const auto& value) { return open_core_link(value, programs, thread_count, std::move(inherited)); },
                         config.link)) {}
 
   // `change` edits a copy of policy_inputs.
@@ -334,8 +334,8 @@ class CorePortSet::Port final : public CoreInterface {
   uint64_t logged_rejected_count_ = 0;
 };
 
-CorePortSet::CorePortSet(const CorePortConfig& config, size_t thread_count)
-    : state_(std::make_unique<State>(config, thread_count)) {
+CorePortSet::CorePortSet(const CorePortConfig& config, size_t thread_count, FileDescriptor inherited)
+    : state_(std::make_unique<State>(config, thread_count, std::move(inherited))) {
   state_->update_policy([&](AddressPolicy::Inputs& inputs) {
     inputs = {.private_prefixes = config.private_prefixes, .local_addresses = list_local_addresses()};
   });
@@ -346,6 +346,10 @@ CorePortSet::CorePortSet(const CorePortConfig& config, size_t thread_count)
     state_->ports.push_back(std::make_unique<Port>(*state_, index, config.ring_size));
   }
   state_->link->refresh_state();
+}
+
+void CorePortSet::start_receiving() {
+  state_->link->start_receiving();
   state_->monitor =
       std::jthread([&state = *state_](const std::stop_token& stop_token) { state.monitor_link(stop_token); });
 }
@@ -355,6 +359,8 @@ CorePortSet::~CorePortSet() = default;
 CoreInterface& CorePortSet::get_port(size_t thread_index) { return *state_->ports.at(thread_index); }
 
 int CorePortSet::get_slot_descriptor() const { return state_->programs.get_slot_descriptor(); }
+
+std::optional<int> CorePortSet::find_receive_descriptor() const { return state_->link->find_receive_descriptor(); }
 
 void CorePortSet::add_pool(const IpPrefix& prefix) { state_->destinations.add_pool(prefix); }
 

@@ -5,6 +5,7 @@
 #include "gateway/daemon/address_policy.h"
 #include "gateway/daemon/core_interface.h"
 #include "gateway/daemon/core_port_config.h"
+#include "net/file_descriptor.h"
 
 namespace stackbond {
 
@@ -13,13 +14,17 @@ class CorePortSet {
  public:
   static constexpr size_t max_thread_count = 64;
 
-  // Uses the network namespace of the constructing thread. Throws std::invalid_argument or std::runtime_error.
-  CorePortSet(const CorePortConfig& config, size_t thread_count);
+  // Both use the network namespace of the calling thread, and throw std::invalid_argument or std::runtime_error. Until
+  // start_receiving(), the program of a crashed process goes on counting. `inherited` may be its receive descriptor.
+  CorePortSet(const CorePortConfig& config, size_t thread_count, FileDescriptor inherited = {});
+  void start_receiving();
   ~CorePortSet();
 
   [[nodiscard]] CoreInterface& get_port(size_t thread_index);
   // Of the BPF array of core_slot.
   [[nodiscard]] int get_slot_descriptor() const;
+  // See CoreLink::find_receive_descriptor().
+  [[nodiscard]] std::optional<int> find_receive_descriptor() const;
 
   // The host does not receive the packets for a pool, even for an address that no bundle has, unless it is reserved.
   void add_pool(const IpPrefix& prefix);

@@ -14,8 +14,7 @@ namespace stackbond {
 namespace {
 
 constexpr const char* slot_descriptor_name = "core-slots";
-
-}  // namespace
+constexpr const char* link_descriptor_name = "core-link";
 
 ArrivalCounts read_previous_arrivals() {
   const FileDescriptor descriptor = take_stored_descriptor(slot_descriptor_name);
@@ -33,7 +32,17 @@ ArrivalCounts read_previous_arrivals() {
   return counts;
 }
 
-void store_slot_descriptor(int descriptor) { store_descriptor(slot_descriptor_name, descriptor); }
+}  // namespace
+
+FileDescriptor take_stored_receive_descriptor() { return take_stored_descriptor(link_descriptor_name); }
+
+ArrivalCounts replace_stored_descriptors(const CorePortSet& ports) {
+  ArrivalCounts counts = read_previous_arrivals();
+  store_descriptor(slot_descriptor_name, ports.get_slot_descriptor());
+  if (const std::optional<int> descriptor = ports.find_receive_descriptor())
+    store_descriptor(link_descriptor_name, *descriptor);
+  return counts;
+}
 
 uint64_t CountFiles::get_previous_arrival_count(BundleId bundle_id) const {
   const auto entry = previous_arrivals_.find(bundle_id);

@@ -6,21 +6,26 @@
 #include <filesystem>
 
 #include "gateway/counters/count_archive.h"
+#include "gateway/daemon/core_port_set.h"
 
 namespace stackbond {
 
 using ArrivalCounts = absl::flat_hash_map<BundleId, uint64_t>;
 
-// The service manager's descriptor store keeps the BPF array of core_slot for the next process. Without the array of a
-// previous process, the result is empty.
-ArrivalCounts read_previous_arrivals();
-void store_slot_descriptor(int descriptor);
+// The service manager's descriptor store keeps a crashed process's BPF program counting: it has the program's array of
+// core_slot, and the receive descriptor of the core link.
+FileDescriptor take_stored_receive_descriptor();
+// Call it after `ports` have started receiving. Stores their descriptors, and returns the counts of the previous
+// process's array, if there is one.
+ArrivalCounts replace_stored_descriptors(const CorePortSet& ports);
 
 // One file per name. The data-plane threads write them, so `directory` should be in memory.
 class CountFiles final : public CountArchive {
  public:
-  CountFiles(std::filesystem::path directory, ArrivalCounts previous_arrivals)
-      : directory_(std::move(directory)), previous_arrivals_(std::move(previous_arrivals)) {}
+  explicit CountFiles(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  // Call it before the threads start.
+  void set_previous_arrivals(ArrivalCounts counts) { previous_arrivals_ = std::move(counts); }
 
   Bytes read_bytes(const std::string& name) override;
   void append_bytes(const std::string& name, ByteView bytes) override;

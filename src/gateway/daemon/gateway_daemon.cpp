@@ -35,17 +35,17 @@ static_assert(max_gateway_thread_count <= CorePortSet::max_thread_count);
 // The main thread. It announces the routes of the threads that carry the packets.
 class GatewayDaemon {
  public:
-  GatewayDaemon(const GatewayConfig& config, ArrivalCounts previous_arrivals)
+  explicit GatewayDaemon(const GatewayConfig& config)
       : announcer_(config.announce_device.empty() ? nullptr : std::make_unique<RouteAnnouncer>(config.announce_device)),
         bird_(config.bird),
-        ports_(config.core_port, config.options.thread_count),
+        ports_(config.core_port, config.options.thread_count, take_stored_receive_descriptor()),
         store_(config.ledger),
         address_watcher_(ports_, store_) {
     const uint32_t thread_count = config.options.thread_count;
     GatewayConfig thread_config = config;
-    if (const char* const directory = std::getenv("RUNTIME_DIRECTORY"))
-      thread_config.options.count_archive = std::make_shared<CountFiles>(directory, std::move(previous_arrivals));
-    store_slot_descriptor(ports_.get_slot_descriptor());
+    const char* const directory = std::getenv("RUNTIME_DIRECTORY");
+    const auto count_files = directory != nullptr ? std::make_shared<CountFiles>(directory) : nullptr;
+    thread_config.options.count_archive = count_files;
     thread_config.options.fill_host_status = [this](management::GatewayStatus& status) {
       *status.mutable_routing() = bird_.get_status();
       status.set_silent_drop_cause(ports_.get_silent_drop_cause());
@@ -56,6 +56,10 @@ class GatewayDaemon {
                                                    query_queues_[(index + 1) % thread_count], notifier_};
       threads_.push_back({std::make_unique<GatewayThread>(thread_config, index, connections)});
     }
+    // The threads have given the ports the previous process's addresses, so one of the two programs counts each packet.
+    ports_.start_receiving();
+    ArrivalCounts previous_arrivals = replace_stored_descriptors(ports_);
+    if (count_files) count_files->set_previous_arrivals(std::move(previous_arrivals));
     loop_.add_descriptor(store_.get_event_descriptor(), [this] { run_store_callbacks(store_, is_cluster_replaced_); });
     loop_.add_descriptor(notifier_.get_descriptor(), [this] { notifier_.reset(); });
   }
@@ -182,7 +186,7 @@ void store_final_accounts(const GatewayConfig& config, FinalAccounts accounts) {
 void run_gateway(const GatewayConfig& config, int termination_descriptor) {
   const GroupKeyWatcher key_watcher(config.group_key_path, config.options.group_key);
   const TcpTimerBackport tcp_timers;
-  GatewayDaemon daemon(config, read_previous_arrivals());
+  GatewayDaemon daemon(config);
   const auto read_config = [](const ConfigFile& file) { return ReloadedConfig{read_gateway_config(file).monitoring}; };
   const MonitoringService monitoring(config.file.value(),
                                      {config.options.trunk_address, config.options.group_key, {}, read_config});

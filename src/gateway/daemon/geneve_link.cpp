@@ -127,10 +127,9 @@ class GeneveWriter {
 // Exchanges packets with one Geneve peer. Upstream packets carry their bundle, epoch and sequence number.
 class GeneveLink final : public CoreLink {
  public:
-  GeneveLink(const GeneveLinkConfig& config, const CorePrograms& programs, size_t thread_count)
-      : config_(config), programs_(programs), socket_({.local_address = config.local_address}) {
-    set_socket_option(socket_.get_descriptor(), SOL_SOCKET, SO_ATTACH_BPF,
-                      programs.get_program_descriptor(CoreProgram::receive_geneve), "SO_ATTACH_BPF");
+  GeneveLink(const GeneveLinkConfig& config, const CorePrograms& programs, size_t thread_count, FileDescriptor inherited)
+      : config_(config), programs_(programs) {
+    if (find_local_socket_address(inherited.get()) == config.local_address) socket_ = std::move(inherited);
     const std::string device = find_egress_device(config);
     // Several gateways may share the device.
     const auto handle =
@@ -143,6 +142,14 @@ class GeneveLink final : public CoreLink {
     const unsigned interface_index = device == loopback_name ? 0 : if_nametoindex(device.c_str());
     while (writers_.size() < thread_count) writers_.emplace_back(config, interface_index, programs, writers_.size());
   }
+
+  void start_receiving() override {
+    if (!socket_.is_open()) socket_ = UdpSocket({.local_address = config_.local_address}).release_descriptor();
+    set_socket_option(socket_.get(), SOL_SOCKET, SO_ATTACH_BPF,
+                      programs_.get_program_descriptor(CoreProgram::receive_geneve), "SO_ATTACH_BPF");
+  }
+
+  [[nodiscard]] std::optional<int> find_receive_descriptor() const override { return socket_.get(); }
 
   void write_packets(size_t thread_index, std::span<CorePacket* const> packets, const WriteOptions& options) override {
     programs_.set_deadline(thread_index, options.deadline);
@@ -164,15 +171,15 @@ class GeneveLink final : public CoreLink {
   GeneveLinkConfig config_;
   const CorePrograms& programs_;
   // Its filter takes every datagram.
-  UdpSocket socket_;
+  FileDescriptor socket_;
   std::deque<GeneveWriter> writers_;
 };
 
 }  // namespace
 
 std::unique_ptr<CoreLink> open_core_link(const GeneveLinkConfig& config, const CorePrograms& programs,
-                                         size_t thread_count) {
-  return std::make_unique<GeneveLink>(config, programs, thread_count);
+                                         size_t thread_count, FileDescriptor inherited) {
+  return std::make_unique<GeneveLink>(config, programs, thread_count, std::move(inherited));
 }
 
 }  // namespace stackbond

@@ -59,11 +59,10 @@ class IpLink final : public CoreLink {
  public:
   IpLink(const IpLinkConfig& config, const CorePrograms& programs, size_t thread_count)
       : programs_(programs), routers_(config.routers.size()), writers_(thread_count) {
-    std::set<std::string> device_names;
     for (size_t index = 0; index < routers_.size(); ++index) {
       routers_[index].next_hop.address = config.routers[index];
       find_router_interface(routers_[index]);
-      device_names.insert(routers_[index].device_name);
+      device_names_.insert(routers_[index].device_name);
     }
     for (size_t index = 0; index < thread_count; ++index) {
       // With protocol 0 the socket receives nothing.
@@ -74,11 +73,15 @@ class IpLink final : public CoreLink {
       programs.add_writer(descriptor, index);
     }
     open_segmentation_device(programs);
-    for (const std::string& name : device_names) {
+    for (const std::string& name : device_names_) {
       attach_filter(name, TcFilter::Hook::egress, 1, programs.get_program_descriptor(CoreProgram::deadline));
       guard_device(name);
-      attach_filter(name, TcFilter::Hook::ingress, 1, programs.get_program_descriptor(CoreProgram::receive_frame));
     }
+  }
+
+  void start_receiving() override {
+    for (const std::string& name : device_names_)
+      attach_filter(name, TcFilter::Hook::ingress, 1, programs_.get_program_descriptor(CoreProgram::receive_frame));
   }
 
   void write_packets(size_t thread_index, std::span<CorePacket* const> packets, const WriteOptions& options) override {
@@ -171,6 +174,7 @@ class IpLink final : public CoreLink {
 
   const CorePrograms& programs_;
   std::vector<Router> routers_;
+  std::set<std::string> device_names_;
   // Indexed by thread.
   std::vector<Writer> writers_;
 };
@@ -178,7 +182,7 @@ class IpLink final : public CoreLink {
 }  // namespace
 
 std::unique_ptr<CoreLink> open_core_link(const IpLinkConfig& config, const CorePrograms& programs,
-                                         size_t thread_count) {
+                                         size_t thread_count, FileDescriptor /*inherited*/) {
   return std::make_unique<IpLink>(config, programs, thread_count);
 }
 

@@ -12,16 +12,21 @@ namespace {
 // Exchanges packets with the host's routing table.
 class TunLink final : public CoreLink {
  public:
-  TunLink(const std::string& device_name, const CorePrograms& programs)
-      : programs_(programs), device_name_(device_name), device_(device_name) {
+  TunLink(const std::string& device_name, const CorePrograms& programs, FileDescriptor inherited)
+      : programs_(programs), device_name_(device_name), device_(device_name, /*allows_segmentation=*/false, std::move(inherited)) {
     open_segmentation_device(programs);
-    attach_filter(device_name, TcFilter::Hook::egress, 1, programs.get_program_descriptor(CoreProgram::receive_tun));
     attach_filter(device_name, TcFilter::Hook::ingress, 1, programs.get_program_descriptor(CoreProgram::deadline_tun));
     device_.bring_up(/*queue_length=*/1);
     if (std::ifstream("/proc/sys/net/ipv4/conf/" + device_name + "/forwarding").get() == '0') {
       spdlog::warn("no path probe returns until net.ipv4.ip_forward is 1: device={}", device_name);
     }
   }
+
+  void start_receiving() override {
+    attach_filter(device_name_, TcFilter::Hook::egress, 1, programs_.get_program_descriptor(CoreProgram::receive_tun));
+  }
+
+  [[nodiscard]] std::optional<int> find_receive_descriptor() const override { return device_.get_descriptor(); }
 
   void write_packets(size_t /*thread_index*/, std::span<CorePacket* const> packets,
                      const WriteOptions& options) override {
@@ -46,8 +51,8 @@ class TunLink final : public CoreLink {
 }  // namespace
 
 std::unique_ptr<CoreLink> open_core_link(const TunLinkConfig& config, const CorePrograms& programs,
-                                         size_t /*thread_count*/) {
-  return std::make_unique<TunLink>(config.device, programs);
+                                         size_t /*thread_count*/, FileDescriptor inherited) {
+  return std::make_unique<TunLink>(config.device, programs, std::move(inherited));
 }
 
 }  // namespace stackbond

@@ -56,13 +56,16 @@ FencedBundle& EpochFence::get_bundle(BundleId bundle_id) {
 
 FencedBundle& EpochFence::get_or_create_bundle(BundleId bundle_id, Epoch epoch, const SubscriberAddresses& addresses) {
   FencedBundle& bundle = get_bundle(bundle_id);
+  // The inherited entries of another bundle may have replaced this one's, so they are all inserted again.
+  const bool was_inherited = std::exchange(bundle.has_inherited_addresses, false);
+  if (was_inherited) set_routed_prefixes(bundle, {});
   // Every change of a binding raises the epoch, and an older one may name an address that another subscriber has now.
   if (epoch >= bundle.epoch && bundle.addresses != addresses) {
     addresses_.erase(bundle.addresses, bundle);
     bundle.addresses = addresses;
     addresses_.insert(addresses, bundle);
     address_changes_.push_back(&bundle);
-  } else if (epoch > bundle.epoch) {
+  } else if (epoch > bundle.epoch || was_inherited) {
     // A bundle of any thread may have had the addresses while this gateway did not follow the shard.
     addresses_.insert(addresses, bundle);
   }
@@ -70,15 +73,23 @@ FencedBundle& EpochFence::get_or_create_bundle(BundleId bundle_id, Epoch epoch, 
 }
 
 void EpochFence::set_routed_prefixes(FencedBundle& bundle, std::string prefixes) {
-  // What an earlier process has known of another bundle may have replaced this one's entries.
-  if (prefixes == bundle.routed_prefixes && (bundle.epoch != Epoch{} || prefixes.empty())) return;
+  if (prefixes == bundle.routed_prefixes) return;
   address_changes_.push_back(&bundle);
   bundle.routed_prefixes = std::move(prefixes);
   addresses_.set_routed_prefixes(std::vector<std::string>(absl::StrSplit(bundle.routed_prefixes, ' ')), bundle);
 }
 
+void EpochFence::inherit_addresses(BundleId bundle_id, const SubscriberAddresses& addresses, std::string prefixes) {
+  FencedBundle& bundle = get_or_create_bundle(bundle_id, Epoch{}, addresses);
+  set_routed_prefixes(bundle, std::move(prefixes));
+  bundle.has_inherited_addresses = true;
+}
+
 void EpochFence::expire_addresses() {
-  for (FencedBundle& bundle : bundles_) set_routed_prefixes(get_or_create_bundle(bundle.id, Epoch{}, {}), {});
+  for (FencedBundle& bundle : bundles_) {
+    if (bundle.has_inherited_addresses) get_or_create_bundle(bundle.id, Epoch{}, {});
+    set_routed_prefixes(bundle, {});
+  }
 }
 
 FencedBundle* EpochFence::find_bundle(BundleId bundle_id) const {

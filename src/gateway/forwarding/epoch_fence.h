@@ -32,7 +32,9 @@ class EpochFence {
   FencedBundle& get_bundle(BundleId bundle_id);
   // `prefixes` are separated by spaces.
   void set_routed_prefixes(FencedBundle& bundle, std::string prefixes);
-  // Removes every routed prefix, and the addresses that only an earlier process has known.
+  // Takes what the gateway's previous process has known, until the bundle's next record.
+  void inherit_addresses(BundleId bundle_id, const SubscriberAddresses& addresses, std::string prefixes);
+  // Removes every routed prefix, and the inherited addresses.
   void expire_addresses();
   // Returns the bundles whose addresses or routed prefixes have changed since the previous call.
   std::vector<const FencedBundle*> take_address_changes() { return std::exchange(address_changes_, {}); }

@@ -47,6 +47,8 @@ struct alignas(cache_line_size) FencedBundle {
   // The only incarnation that may claim `epoch`, or 0.
   Incarnation incarnation{};
   uint32_t min_claim_index = 0;
+  // See EpochFence::inherit_addresses().
+  bool has_inherited_addresses = false;
   // What the ledger's checkpoint has.
   AccountUsage saved_usage;
   // The highest values that a scan has reported of the counts that a late copy can lower.
