@@ -30,7 +30,7 @@ These are simulated runs of `--plans faults`, shortly after the counters, probes
 | 8,000 from 731000001 (at eae0d1e, 38 of its first 19,900 had uncounted loss) | 48 | 1: 731000725, which is the boundary of a lost owner and a lost site | 2 | 0 |
 | 6,000 from 830000001 | 27 | 2: 830000853 and 830001541, since fixed | 1 | 0 |
 
-Two of the early skips have [one cause](bugs/counters/write_bound_lost_with_next_owner.md), which is not fixed. In the third, 731007996, a stopping holder aborts its handover during a
+Two of the early skips have [one cause](term_starts.md), since fixed. In the third, 731007996, a stopping holder aborts its handover during a
 ledger outage. That commit applies when the ledger returns, the holder exits before its successor has its positions, and the owner is evicted at that moment. Nine upstream packets are skipped
 as `unconfirmed`. A stopping gateway should probably wait until its position report has arrived; that was not tried.
 
@@ -53,3 +53,6 @@ The checker is too strict in 761001570. Counts cannot tell packets apart, so aft
 | `overcounted_loss` | 901001669 (17 packets), 901048184 (1) |
 | `uncounted_loss` | 901002196 (2), 901006767 (11), 901015960 (10) |
 | `early_skip`, upstream | 901031235 (1), 901045585 (8) |
+
+All of these, and those of the tables above, were traced later: [term_starts.md](term_starts.md), [counts_across_restarts.md](counts_across_restarts.md), and in `bugs/counters/` the
+late row, the stopping holder and the checker's excuses. 840000847 and 840001683 no longer failed at 9247cb1a.

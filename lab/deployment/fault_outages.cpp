@@ -172,7 +172,7 @@ void record_selection(const Scenario& scenario, const FaultSelection& selection,
     sink.record_event({fault.start, 0,
                        ServerFaulted{static_cast<uint32_t>(selection.fault_index), static_cast<ServerId>(index + 1)}});
     record_impairment(get_server_host(index), interval, sink,
-                      is_crash || fault.kind == FaultKind::server_crash || fault.kind == FaultKind::rolling_restart);
+                      is_crash || fault.kind == FaultKind::server_crash);
   }
   for (const size_t index : fault.peer_indexes) record_impairment(get_server_host(index), interval, sink);
 }
@@ -202,6 +202,7 @@ void record_deployment_faults(const Scenario& scenario, std::span<const FaultSel
   for (const FaultSelection& selection : selections) record_selection(scenario, selection, sink);
   std::map<OutageKind, std::vector<Interval>> outages;
   std::map<FabricHost, std::vector<Interval>> impairments;
+  std::map<FabricHost, std::vector<Interval>> shutdowns;
   for (size_t index = 0; index < states.size(); ++index) {
     const Duration run_end = get_run_end(scenario);
     const Interval interval{states[index].time, index + 1 < states.size() ? states[index + 1].time : 2 * run_end};
@@ -211,6 +212,7 @@ void record_deployment_faults(const Scenario& scenario, std::span<const FaultSel
       if (availability.has_outage(kind)) extend_intervals(outages[kind], interval);
     }
     for (const FabricHost host : availability.get_impaired_daemons()) extend_intervals(impairments[host], interval);
+    for (const FabricHost host : states[index].stopping_daemons) extend_intervals(shutdowns[host], interval);
   }
   for (const auto& [kind, intervals] : outages) {
     for (const Interval& interval : intervals)
@@ -218,6 +220,7 @@ void record_deployment_faults(const Scenario& scenario, std::span<const FaultSel
   }
   for (const auto& [host, intervals] : impairments) {
     for (const Interval& interval : intervals) record_impairment(host, interval, sink);
+    for (const Interval& interval : shutdowns[host]) record_impairment(host, interval, sink, /*is_crash=*/true);
   }
 }
 
