@@ -125,22 +125,23 @@ TEST_F(GatewayCheck, ExcusesALinkFailureWithinAShortPauseOnlyIfTheRecordCountsTh
   EXPECT_EQ(check_events({.lost_count = 1}), one_uncounted);
 }
 
-// Packets 3 and 4 wait in the owner's queue. Packet 5, which no copy of the holder has, overtakes them.
+// Packets 0 and 1 wait in the owner's queue. Packet 2, which no copy of the holder has, overtakes them.
 TEST_F(GatewayCheck, ExcusesOneQueuedPacketForEachUncopiedDeliveryInAnExtendedOutage) {
+  std::erase_if(events_, [](const Event& event) { return std::holds_alternative<PacketOffered>(event.data); });
   time_ = 9s;
-  for (const uint32_t id : {3, 4}) offer_packet(Direction::down, id);
+  for (const uint32_t id : {0, 1}) offer_packet(Direction::down, id);
   time_ = 9900ms;
-  offer_packet(Direction::down, 5, /*flow=*/1);
-  deliver_downstream(5, 0);
+  offer_packet(Direction::down, 2, /*flow=*/1);
+  deliver_downstream(2, 0);
   events_.push_back({11s, 0, TermStarted{{Epoch{2}}, ServerId{2}}});
   events_.push_back({10s, 0, ServerImpaired{14s, ServerId{1}}});
   fail_gateway();
   move_shard(StateSource::replica);
   list_outage(9500ms);
-  EXPECT_EQ(check_events({.delivered_count = 1, .lost_count = 3, .failover_count = 1}), one_uncounted);
+  EXPECT_EQ(check_events({.delivered_count = 1, .lost_count = 1, .failover_count = 1}), one_uncounted);
   list_outage(6s);
-  EXPECT_EQ(check_events({.delivered_count = 1, .lost_count = 3, .failover_count = 1}), Violations{});
-  EXPECT_EQ(check_events({.delivered_count = 1, .lost_count = 2, .failover_count = 1}), one_uncounted);
+  EXPECT_EQ(check_events({.delivered_count = 1, .lost_count = 1, .failover_count = 1}), Violations{});
+  EXPECT_EQ(check_events({.delivered_count = 1, .failover_count = 1}), one_uncounted);
 }
 
 TEST_F(GatewayCheck, ExcusesNoPacketThatPassedAPartlyFailedLink) {

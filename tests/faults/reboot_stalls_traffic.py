@@ -45,7 +45,7 @@ def test_shutdown():
     delay_s = max(stream.get_longest_delay() for stream in streams)
     return delay_s <= MAX_DELAY_S and missing_count == 0, (
         f"expected: no missing packet and a delay of at most {MAX_DELAY_S} s; got: {missing_count} missing, a delay of "
-        f"{delay_s:.3f} s, and {lost_count} counted as lost"
+        f"{delay_s:.3f} s, and {lost_count} counted as lost since the agent's start"
     )
 
 
