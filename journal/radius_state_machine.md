@@ -78,6 +78,6 @@ The ninth, a forgotten limit, has a case of its own in `LeaderTest`.
 
 ## Limits
 
-The servers that have left an Interim-Update unanswered are stored when the request ends. A leader that fails before that
-forgets them, and a consumer that keeps the last record to arrive can then keep a lower figure. Storing them before each update would
-double the ledger's writes.
+The servers that have left an Interim-Update unanswered are stored when the request ends, because storing them before each update would double the
+ledger's writes. A leader that fails before that forgets them. Such a copy can only follow the Stop if its server is still silent, so the next leader adds each server
+that is silent during its first record of an inherited session. The random test lost its exemption for this. A paused backup stays unknown if the first server answers again by then.

@@ -69,6 +69,9 @@ void ServerPool::start_attempt(size_t server_index, Request request, bool is_pro
   std::string datagram = codec_.encode_request(request.packet, identifier, random_);
   transport_.send_datagram(server.port_id, server.address, datagram);
   request.excluded_servers.set(server_index);
+  for (size_t index = 0; index < servers_.size(); ++index) {
+    if (servers_[index].is_silent) request.result.silent_servers.set(index);
+  }
   server.probe_time = now + retransmission_timeout + probe_interval;
   port.attempts[identifier] = {std::move(request), std::move(datagram), server.window.add_request(now), now,
                                is_probe ? 0 : max_retransmission_count};

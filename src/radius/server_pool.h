@@ -33,6 +33,8 @@ struct RequestResult {
   size_t server_index = 0;
   // These left a transmission unanswered, so they may still process a copy of the request, even after a response.
   ServerSet timed_out_servers;
+  // These were silent when the request was sent, so it may have passed them over.
+  ServerSet silent_servers;
   // A server on which it has failed has answered other requests meanwhile.
   bool was_ignored = false;
 };

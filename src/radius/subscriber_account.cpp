@@ -34,6 +34,7 @@ void SubscriberAccount::load_entry(const KeyValue& entry) {
   stored_value_ = entry.value;
   revision_ = entry.revision;
   upgrade_account(account_);
+  may_have_inherited_update_ = !account_.sessions().empty() && account_.sessions(0).is_start_acknowledged();
   auto& stops = *account_.mutable_repeated_stops();
   const auto lacks_server = [this](const RepeatedStop& stop) { return !find_server_index(stop.server()); };
   stops.erase(std::remove_if(stops.begin(), stops.end(), lacks_server), stops.end());
@@ -99,8 +100,11 @@ bool SubscriberAccount::finish_record(const RequestResult& result, TimePoint now
   constexpr int max_repeated_stop_count = 16;
   const std::optional<StatusType> type = std::exchange(pending_type_, std::nullopt);
   AccountingSession& session = *account_.mutable_sessions(0);
+  ServerSet delayed_servers = type == StatusType::interim_update ? result.timed_out_servers : ServerSet();
+  if (may_have_inherited_update_) delayed_servers = result.timed_out_servers | result.silent_servers;
+  may_have_inherited_update_ &= !result.response;
   for (size_t index = 0; index < options_->accounting_servers.size(); ++index) {
-    if (type != StatusType::interim_update || !result.timed_out_servers[index]) continue;
+    if (!delayed_servers[index]) continue;
     const std::string address = options_->accounting_servers[index].to_string();
     if (std::ranges::count(session.delayed_servers(), address) == 0) session.add_delayed_servers(address);
   }

@@ -78,6 +78,8 @@ class SubscriberAccount {
   bool is_updating_ = false;
   std::optional<TimePoint> update_time_;
   bool has_unsent_update_ = false;
+  // The previous leader may have failed while it awaited the response to an Interim-Update.
+  bool may_have_inherited_update_ = false;
 
   // The type of the pending record.
   std::optional<StatusType> pending_type_;

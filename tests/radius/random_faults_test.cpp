@@ -146,7 +146,6 @@ class RandomRun : SimulatedGroup {
     };
     schedule_event(start, std::bind_front(set_fault, true));
     schedule_event(start + duration, std::bind_front(set_fault, false));
-    faults_.insert(fault);
     if (fault == Fault::database) database_faults_.emplace_back(now + start, now + start + duration);
     if (fault != Fault::silent_authorization && fault != Fault::leader)
       accounting_faults_.emplace_back(now + start, now + start + duration);
@@ -248,10 +247,7 @@ class RandomRun : SimulatedGroup {
     SCOPED_TRACE(to_underlying(id));
     const uint64_t byte_count = byte_counts[id] - initial_byte_counts[id];
     EXPECT_EQ(database.sum_bytes(id, &ModelDatabase::Session::max_byte_count), byte_count);
-    // A leader that fails may not have stored that a paused server has left its Interim-Update unanswered.
-    if (!faults_.contains(Fault::leader) || !faults_.contains(Fault::server_pause)) {
-      EXPECT_EQ(database.sum_bytes(id), byte_count);
-    }
+    EXPECT_EQ(database.sum_bytes(id), byte_count);
     EXPECT_THAT(read_account(id).sessions(), testing::IsEmpty());
     EXPECT_THAT(read_account(id).repeated_stops(), testing::IsEmpty());
   }
@@ -263,7 +259,6 @@ class RandomRun : SimulatedGroup {
   // Each has its start and its end.
   std::vector<std::pair<TimePoint, TimePoint>> database_faults_;
   std::vector<std::pair<TimePoint, TimePoint>> accounting_faults_;
-  std::set<Fault> faults_;
   bool fails_after_request_ = false;
   // By Class.
   std::map<std::string, Acceptance> acceptances_;
