@@ -105,9 +105,8 @@ class SiteChecks {
     const LossExcuses excuses(history, continuity_.get_shard(), intervals, context.plan.scenario);
     const bool has_gateway_failed = has_gateway_fault || !intervals.empty();
     const bool may_lose_counts = continuity_.get_owners().may_lose_counts(continuity_.get_shard(), history);
-    const CounterAllowance allowance{
-        continuity_.is_settled(history, context), has_lost_power || has_gateway_failed,
-        may_lose_counts && !excuses.get_failover_intervals().empty()};
+    const CounterAllowance allowance{continuity_.is_settled(history, context), has_lost_power || has_gateway_failed,
+                                     may_lose_counts && !excuses.get_failover_intervals().empty()};
     const LossBounds down = downstream_.compute_loss_bounds(excuses);
     for (const Direction direction : both_directions) {
       const auto& matcher = direction == Direction::up ? upstream_.get_matcher() : downstream_.get_matcher();

@@ -96,14 +96,16 @@ Duration OwnerHistory::find_successor_term_time(EpochIterator epoch) const {
 bool OwnerHistory::may_lose_counts(ShardId shard, const DeploymentHistory& history) const {
   for (auto epoch = epochs_.begin(); has_lost_power() && epoch != epochs_.end(); ++epoch) {
     const Interval service{epoch->second.first_term_time, find_successor_term_time(epoch)};
-    const Duration next_time = service.end == Duration::max() ? service.end : find_lasting_term_time(service.end - Duration(1));
+    const Duration next_time =
+        service.end == Duration::max() ? service.end : find_lasting_term_time(service.end - Duration(1));
     const auto precedes_report = [&](Duration time) { return time >= service.begin && time - usage_delay < next_time; };
     if (std::ranges::none_of(power_loss_times_, precedes_report)) continue;
     for (const Interval& crash : select_intervals(history.server_crashes, epoch->second.owner)) {
       std::vector<Interval> causes = find_holder_impairments(history, shard);
       // An earlier fault may have cut the owner off from the holder.
       std::ranges::copy_if(select_intervals(history.server_impairments, epoch->second.owner),
-                           std::back_inserter(causes), [&](const Interval& other) { return other.begin < crash.begin; });
+                           std::back_inserter(causes),
+                           [&](const Interval& other) { return other.begin < crash.begin; });
       const auto is_cause = [&](const Interval& cause) {
         return cause.overlaps(service) && cause.overlaps({crash.begin - usage_delay, crash.end});
       };

@@ -36,10 +36,11 @@ void record_bundle_record(BundleId bundle_id, const ledger::BundleRecord& record
 
 void record_shard_record(ShardId shard_id, const ledger::ShardRecord& record, Duration time, Duration unix_start_time,
                          EventSink& sink) {
-  sink.record_event({time, 0,
-                     ShardObserved{shard_id, static_cast<GatewayId>(record.holder_id()),
-                                   static_cast<GatewayId>(record.is_takeover_allowed() ? record.standby_id() : 0),
-                                   static_cast<StateSource>(record.source()), record.tenure(), record.unobserved_ms()}});
+  sink.record_event(
+      {time, 0,
+       ShardObserved{shard_id, static_cast<GatewayId>(record.holder_id()),
+                     static_cast<GatewayId>(record.is_takeover_allowed() ? record.standby_id() : 0),
+                     static_cast<StateSource>(record.source()), record.tenure(), record.unobserved_ms()}});
   for (const ledger::ShardOutage& outage : record.outages()) {
     sink.record_event(
         {outage.start_unix_ms() * 1ms - unix_start_time, 0,

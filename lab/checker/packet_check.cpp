@@ -257,7 +257,8 @@ void DownstreamCheck::handle_event(const PacketsSkipped& event, const CheckConte
   // Only the owner knows which packet had the number, and since when. The skip is early if every candidate is recent.
   const Duration latest_legal_time = context.time - min_skip_delay;
   const auto is_old = [&](const auto& entry) { return entry.second.offer_time <= latest_legal_time; };
-  if (latest_delivery_.offer_time <= latest_legal_time && std::ranges::any_of(matcher_.get_missing().list_packets(), is_old))
+  if (latest_delivery_.offer_time <= latest_legal_time &&
+      std::ranges::any_of(matcher_.get_missing().list_packets(), is_old))
     return;
   context.report_violation(ViolationKind::early_skip, event.range.size(),
                            "down sequences [{}, {}) were skipped ({}) less than {} ms after they were numbered",
@@ -323,15 +324,19 @@ uint64_t DownstreamCheck::count_hidden_packets(const LossExcuses& excuses) {
         queued_count += excuses.is_listed(packet.offer_time) && !excuses.covers_packet(packet) ? 1 : 0;
       }
     }
-    hidden_count = std::max(hidden_count, std::min(queued_count, compute_excess(end->id, last_queued_id + later_missing_count)));
+    hidden_count =
+        std::max(hidden_count, std::min(queued_count, compute_excess(end->id, last_queued_id + later_missing_count)));
   }
   return hidden_count;
 }
 
 LossBounds DownstreamCheck::compute_loss_bounds(const LossExcuses& excuses) {
   const uint64_t missing_count = matcher_.get_missing().list_packets().size();
-  const auto excused_count = count_hidden_packets(excuses) + static_cast<uint64_t>(std::ranges::count_if(
-      matcher_.get_missing().list_packets(), [&](const auto& entry) { return excuses.covers_packet(entry.second); }));
+  const auto excused_count =
+      count_hidden_packets(excuses) +
+      static_cast<uint64_t>(std::ranges::count_if(matcher_.get_missing().list_packets(), [&](const auto& entry) {
+        return excuses.covers_packet(entry.second);
+      }));
   return {matcher_.get_delivered_count(), compute_excess(skipped_count_, excused_count), missing_count,
           missing_count - excused_count, missing_count};
 }

@@ -133,7 +133,8 @@ std::vector<Interval> list_reported_pauses(const DeploymentHistory& history, Sha
   const std::vector<Period> periods = list_periods(history, shard);
   std::vector<Interval> pauses;
   for (const Interval& pause : select_intervals(history.gateway_pauses, gateway)) {
-    const auto period = std::ranges::find_if(periods, [&](const Period& other) { return pause.begin < other.interval.end; });
+    const auto period =
+        std::ranges::find_if(periods, [&](const Period& other) { return pause.begin < other.interval.end; });
     const auto added_ms = static_cast<int64_t>(periods.back().record.unobserved_ms - period->record.unobserved_ms);
     if (period->record.holder == gateway && pause.get_length() <= max_unlisted_pause &&
         added_ms * 1ms + history.time_tolerance >= pause.get_length()) {

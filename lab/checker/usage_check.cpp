@@ -38,8 +38,8 @@ void UsageCheck::finish(const CountersRead& counters, const ByteTotals& bytes, b
   // An upstream packet that a failed holder wrote and never confirmed is `unconfirmed`, and not billed.
   const uint64_t unconfirmed_bytes =
       counters.direction == Direction::up ? counters.unconfirmed_count * max_packet_size : 0;
-  if (counters.billed_bytes + unconfirmed_bytes < bytes.received &&
-      !may_lose_counts && !has_recent_fault_change(history, context.time)) {
+  if (counters.billed_bytes + unconfirmed_bytes < bytes.received && !may_lose_counts &&
+      !has_recent_fault_change(history, context.time)) {
     context.report_violation(ViolationKind::unbilled_bytes, bytes.received - counters.billed_bytes,
                              "{} bytes are billed {}, but {} were received", counters.billed_bytes, direction,
                              bytes.received);

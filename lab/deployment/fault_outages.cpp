@@ -163,16 +163,15 @@ void record_selection(const Scenario& scenario, const FaultSelection& selection,
   const HostLayout layout = get_layout(scenario);
   for (size_t index = 0; index < layout.gateway_count; ++index) {
     if (!fails_whole_fabric && !is_gateway_affected(fault, index, layout)) continue;
-    sink.record_event(
-        {fault.start, 0,
-         GatewayFaulted{interval.end, static_cast<GatewayId>(index + 1), static_cast<uint8_t>(is_crash), static_cast<uint8_t>(fault.kind == FaultKind::gateway_pause)}});
+    sink.record_event({fault.start, 0,
+                       GatewayFaulted{interval.end, static_cast<GatewayId>(index + 1), static_cast<uint8_t>(is_crash),
+                                      static_cast<uint8_t>(fault.kind == FaultKind::gateway_pause)}});
     record_impairment(get_gateway_host(index), interval, sink);
   }
   for (const size_t index : selection.server_indexes) {
     sink.record_event({fault.start, 0,
                        ServerFaulted{static_cast<uint32_t>(selection.fault_index), static_cast<ServerId>(index + 1)}});
-    record_impairment(get_server_host(index), interval, sink,
-                      is_crash || fault.kind == FaultKind::server_crash);
+    record_impairment(get_server_host(index), interval, sink, is_crash || fault.kind == FaultKind::server_crash);
   }
   for (const size_t index : fault.peer_indexes) record_impairment(get_server_host(index), interval, sink);
 }
@@ -190,7 +189,9 @@ FaultEffects compute_effects(const Scenario& scenario, std::span<const FaultSele
 
 void record_impairment(FabricHost host, Interval interval, EventSink& sink, bool is_crash) {
   if (host.role == FabricHost::Role::server) {
-    sink.record_event({interval.begin, 0, ServerImpaired{interval.end, static_cast<ServerId>(host.index + 1), static_cast<uint8_t>(is_crash)}});
+    sink.record_event(
+        {interval.begin, 0,
+         ServerImpaired{interval.end, static_cast<ServerId>(host.index + 1), static_cast<uint8_t>(is_crash)}});
   } else if (host.role == FabricHost::Role::gateway) {
     sink.record_event({interval.begin, 0, GatewayImpaired{interval.end, static_cast<GatewayId>(host.index + 1)}});
   }

@@ -109,8 +109,9 @@ void FaultScheduler::record_disturbance(const Disturbance& disturbance, Interval
     record_impairment(host, interval, sink, /*is_crash=*/kind == process_kill);
     if (host.role != FabricHost::Role::gateway) continue;
     const auto gateway_id = static_cast<GatewayId>(host.index + 1);
-    sink.record_event(
-        {interval.begin, 0, GatewayFaulted{interval.end, gateway_id, static_cast<uint8_t>(kind == process_kill), static_cast<uint8_t>(kind == thread_pause)}});
+    sink.record_event({interval.begin, 0,
+                       GatewayFaulted{interval.end, gateway_id, static_cast<uint8_t>(kind == process_kill),
+                                      static_cast<uint8_t>(kind == thread_pause)}});
     if (disturbance.is_core_fault() && disturbance.core_scope.direction != FaultDirection::outbound) {
       sink.record_event(
           {interval.begin, 0, CoreLinkFailed{interval.end, gateway_id, disturbance.core_scope.get_detection_time()}});

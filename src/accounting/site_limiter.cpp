@@ -21,7 +21,7 @@ SiteLimiter::SiteLimiter(const Account& account, Generation generation) {
     has_failed_owner |= term != terms.rbegin() && !term->owner.is_final;
     has_missing_report |= term != terms.rbegin() && !term->owner.report;
   }
-  for (const TermRow& term : has_failed_holder && has_missing_report ? terms : terms.first(0)) {
+  for (const TermRow& term : has_failed_holder&& has_missing_report ? terms : terms.first(0)) {
     if (term.session_id == session.id) terms_.push_back({term.key, term.session_id, {}, {.report = term.owner.report}});
   }
   report_ = session.report.value_or(SiteReport());

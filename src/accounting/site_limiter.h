@@ -15,8 +15,8 @@ class SiteLimiter {
   // `sent_count` is the number of downstream packets that have a sequence number in this term.
   SiteReport limit_report(const SiteReport& report, uint64_t sent_count);
   [[nodiscard]] SiteTotals limit_totals(const SiteTotals& totals) const;
-  // An earlier term without a report leaves it open whether the site's packets came from that term, or from the uncopied
-  // end of a failed holder's. Returns the rows that settle this, once. Requires an earlier limit_report().
+  // An earlier term without a report leaves it open whether the site's packets came from that term, or from the
+  // uncopied end of a failed holder's. Returns the rows that settle this, once. Requires an earlier limit_report().
   std::vector<TermRow> take_missing_reports(const TermStarts& starts);
   [[nodiscard]] bool has_missing_reports() const { return !terms_.empty(); }
 

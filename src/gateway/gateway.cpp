@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "gateway/counters/fence_report.h"
 #include "gateway/counters/address_archive.h"
+#include "gateway/counters/fence_report.h"
 #include "gateway/gateway_query.h"
 #include "ledger/fenced_records.h"
 

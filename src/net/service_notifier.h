@@ -12,8 +12,8 @@ namespace stackbond {
 void notify_service_manager(const std::string& state);
 // Has the service manager keep a copy of `descriptor` for the next process, in place of an earlier one of that `name`.
 void store_descriptor(const std::string& name, int descriptor);
-// Call it at most once per `name`. The service manager closes its copy. The result is closed if the previous process has
-// stored none.
+// Call it at most once per `name`. The service manager closes its copy. The result is closed if the previous process
+// has stored none.
 FileDescriptor take_stored_descriptor(const std::string& name);
 
 // Reports readiness when it is constructed. With WATCHDOG_USEC, it then sends keepalives from `loop`, so that the

@@ -333,7 +333,7 @@ void write_frame(const SettingsFrame& frame, ByteWriter& writer) {
   write_varint(frame.version, writer);
   writer.write(static_cast<uint8_t>((frame.is_fifo ? fifo_bit : 0) | (frame.uses_late_binding ? late_binding_bit : 0) |
                                     (frame.duplicates_sparse_flows ? duplication_bit : 0) |
- (frame.has_term_start_in_retained ? term_start_bit : 0)));
+                                    (frame.has_term_start_in_retained ? term_start_bit : 0)));
   write_varint(frame.retained.begin, writer);
   write_varint(frame.retained.size(), writer);
   ChannelMask mask = 0;
@@ -378,7 +378,8 @@ void write_frame(const AttachmentFrame& frame, ByteWriter& writer) {
     writer.write(term_starts_marker);
     write_varint(frame.term_starts.size(), writer);
     for (const auto& [term, next_sequence, settled_count] : frame.term_starts) {
-      for (const uint64_t value : {uint64_t{to_underlying(term.epoch)}, uint64_t{term.claim_index}, next_sequence, settled_count})
+      for (const uint64_t value :
+           {uint64_t{to_underlying(term.epoch)}, uint64_t{term.claim_index}, next_sequence, settled_count})
         write_varint(value, writer);
     }
   }

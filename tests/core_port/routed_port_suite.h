@@ -130,7 +130,8 @@ TEST_P(RoutedPortTest, SteersEachDestinationToItsThreadUntilItIsRemoved) {
 TEST_P(RoutedPortTest, NextProcessContinuesWithACopyOfTheReceiveDescriptor) {
   FileDescriptor copy(dup(ports_->find_receive_descriptor().value_or(-1)));
   ports_.reset();
-  gateway_.run_inside([&] { ports_.emplace(make_config(GetParam()), thread_count, std::move(copy)).start_receiving(); });
+  gateway_.run_inside(
+      [&] { ports_.emplace(make_config(GetParam()), thread_count, std::move(copy)).start_receiving(); });
   ports_->get_port(0).add_destination(parse_prefix("100.64.0.2/32"), BundleId{1});
   send_datagrams("100.64.0.2:7", 1);
   EXPECT_EQ(read_packets(1).size(), 1);

@@ -76,7 +76,11 @@ TEST(FramesTest, RoundTripsStateFrames) {
   const SiteReport report{1, 200, 30'000, 4, uint64_t{5} << 50, 6};
   EXPECT_EQ(round_trip(report).report, report);
 
-  SettingsFrame sent{.version = 3, .is_fifo = true, .duplicates_sparse_flows = true, .retained = {10, 20}, .has_term_start_in_retained = true};
+  SettingsFrame sent{.version = 3,
+                     .is_fifo = true,
+                     .duplicates_sparse_flows = true,
+                     .retained = {10, 20},
+                     .has_term_start_in_retained = true};
   sent.channels[5] = ChannelSettings{2, 620, {25'000, 1400}};
   const SettingsFrame received = round_trip(sent).settings.value_or(SettingsFrame());
   EXPECT_THAT(received, testing::FieldsAre(3, true, false, true, sent.retained, true, testing::_));

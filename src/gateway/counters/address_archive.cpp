@@ -22,13 +22,15 @@ AddressArchive::AddressArchive(ShardContext& context)
     if (get_thread_index(entry.shard_id, context.options.thread_count) != context.options.thread_index) continue;
     cluster_id_ = entry.cluster_id;
     shard_ids_.insert(entry.shard_id);
-    context.forwarder.get_fence(entry.shard_id).inherit_addresses(entry.bundle_id, entry.addresses, to_byte_string(entry.routed_prefixes));
+    context.forwarder.get_fence(entry.shard_id)
+        .inherit_addresses(entry.bundle_id, entry.addresses, to_byte_string(entry.routed_prefixes));
   }
 }
 
 void AddressArchive::check_ledger() {
   if (std::exchange(is_checked_, true)) return;
-  const bool is_same_ledger = std::exchange(cluster_id_, context_.store.get_cluster_id()) == context_.store.get_cluster_id();
+  const bool is_same_ledger =
+      std::exchange(cluster_id_, context_.store.get_cluster_id()) == context_.store.get_cluster_id();
   for (const ShardId shard_id : shard_ids_) {
     EpochFence& fence = context_.forwarder.get_fence(shard_id);
     if (!is_same_ledger) {

@@ -29,7 +29,8 @@ class ArrivalRows {
   CountArchive& archive_;
   const CounterWriter& writer_;
   std::string name_;
-  // The latest of each bundle, and with the identifier 0 the one for a bundle without any. The archive has `archived_count_` rows, of which the later ones replace the earlier.
+  // The latest of each bundle, and with the identifier 0 the one for a bundle without any. The archive has
+  // `archived_count_` rows, of which the later ones replace the earlier.
   std::map<BundleId, Row> rows_;
   size_t archived_count_ = 0;
   std::vector<Row> unsaved_rows_;

@@ -97,10 +97,12 @@ class CoreLink {
   std::atomic<bool> has_lost_default_route_ = false;
 };
 
-// `programs` must outlive the result. `inherited` is closed, or a previous process's receive descriptor. Each throws std::invalid_argument or std::runtime_error.
-std::unique_ptr<CoreLink> open_core_link(const IpLinkConfig& config, const CorePrograms& programs, size_t thread_count, FileDescriptor inherited);
-std::unique_ptr<CoreLink> open_core_link(const TunLinkConfig& config, const CorePrograms& programs,
-                                         size_t thread_count, FileDescriptor inherited);
+// `programs` must outlive the result. `inherited` is closed, or a previous process's receive descriptor. Each throws
+// std::invalid_argument or std::runtime_error.
+std::unique_ptr<CoreLink> open_core_link(const IpLinkConfig& config, const CorePrograms& programs, size_t thread_count,
+                                         FileDescriptor inherited);
+std::unique_ptr<CoreLink> open_core_link(const TunLinkConfig& config, const CorePrograms& programs, size_t thread_count,
+                                         FileDescriptor inherited);
 std::unique_ptr<CoreLink> open_core_link(const GeneveLinkConfig& config, const CorePrograms& programs,
                                          size_t thread_count, FileDescriptor inherited);
 

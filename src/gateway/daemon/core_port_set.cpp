@@ -54,8 +54,9 @@ struct CorePortSet::State {
   State(const CorePortConfig& config, size_t thread_count, FileDescriptor inherited)
       : programs(thread_count, config.ring_size, config.max_bundle_count, get_geneve_peer(config)),
         destinations(programs, thread_count),
-        link(std::visit([&](const auto& value) { return open_core_link(value, programs, thread_count, std::move(inherited)); },
-                        config.link)) {}
+        link(std::visit(
+            [&](const auto& value) { return open_core_link(value, programs, thread_count, std::move(inherited)); },
+            config.link)) {}
 
   // `change` edits a copy of policy_inputs.
   template <typename Function>

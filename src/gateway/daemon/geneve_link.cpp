@@ -127,7 +127,8 @@ class GeneveWriter {
 // Exchanges packets with one Geneve peer. Upstream packets carry their bundle, epoch and sequence number.
 class GeneveLink final : public CoreLink {
  public:
-  GeneveLink(const GeneveLinkConfig& config, const CorePrograms& programs, size_t thread_count, FileDescriptor inherited)
+  GeneveLink(const GeneveLinkConfig& config, const CorePrograms& programs, size_t thread_count,
+             FileDescriptor inherited)
       : config_(config), programs_(programs) {
     if (find_local_socket_address(inherited.get()) == config.local_address) socket_ = std::move(inherited);
     const std::string device = find_egress_device(config);

@@ -181,8 +181,8 @@ class IpLink final : public CoreLink {
 
 }  // namespace
 
-std::unique_ptr<CoreLink> open_core_link(const IpLinkConfig& config, const CorePrograms& programs,
-                                         size_t thread_count, FileDescriptor /*inherited*/) {
+std::unique_ptr<CoreLink> open_core_link(const IpLinkConfig& config, const CorePrograms& programs, size_t thread_count,
+                                         FileDescriptor /*inherited*/) {
   return std::make_unique<IpLink>(config, programs, thread_count);
 }
 

@@ -13,7 +13,9 @@ namespace {
 class TunLink final : public CoreLink {
  public:
   TunLink(const std::string& device_name, const CorePrograms& programs, FileDescriptor inherited)
-      : programs_(programs), device_name_(device_name), device_(device_name, /*allows_segmentation=*/false, std::move(inherited)) {
+      : programs_(programs),
+        device_name_(device_name),
+        device_(device_name, /*allows_segmentation=*/false, std::move(inherited)) {
     open_segmentation_device(programs);
     attach_filter(device_name, TcFilter::Hook::ingress, 1, programs.get_program_descriptor(CoreProgram::deadline_tun));
     device_.bring_up(/*queue_length=*/1);

@@ -29,7 +29,9 @@ constexpr Duration max_forwarding_wait = timing::stall_timeout;
 }  // namespace
 
 Shard::Shard(ShardContext& context, ShardId shard_id, const ShardDirectory::Entry& placement)
-    : context_(context), state_{context, shard_id, placement}, prefix_expiry_time_(context.now + prefix_retention_time) {
+    : context_(context),
+      state_{context, shard_id, placement},
+      prefix_expiry_time_(context.now + prefix_retention_time) {
   update_diversion();
 }
 

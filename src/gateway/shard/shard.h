@@ -93,7 +93,9 @@ class Shard {
   [[nodiscard]] bool is_forwarding() const { return !is_serving() && state_.peer_forwarder.is_required(); }
   [[nodiscard]] bool is_forwarding_packets() const { return state_.peer_forwarder.is_forwarding_packets(); }
   // Returns whether this gateway's counts and positions would survive it, or nobody can take them.
-  [[nodiscard]] bool is_saved() const { return state_.counters.is_saved(is_serving()) && state_.position_reporter.is_finished(); }
+  [[nodiscard]] bool is_saved() const {
+    return state_.counters.is_saved(is_serving()) && state_.position_reporter.is_finished();
+  }
   void add_status(management::GatewayStatus& status) const;
 
  private:
