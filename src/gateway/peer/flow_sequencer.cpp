@@ -27,7 +27,7 @@ void FlowSequencer::add_packet(SourceId source, const TimedPacket& packet) {
   if (may_pass(flow, source, packet)) {
     // A packet with several hops was on its way during a handover, and the next one may take a shorter path.
     if (packet.hop_count <= 1) flow.source = source;
-    return pass_packet(flow, packet);
+    return pass_packet(flow, packet, /*passes_other_source=*/flow.first_index != no_index);
   }
   if (!queue_.add_packet(packet)) return output_.drop_packet(packet);
   if (flow.first_index == no_index) {
@@ -75,9 +75,9 @@ void FlowSequencer::append_to_flow(Flow& flow, uint64_t index) {
   flow.is_blocked = (!is_first && flow.is_blocked) || get_node(index).source == flow.source;
 }
 
-void FlowSequencer::pass_packet(Flow& flow, const TimedPacket& packet) {
+void FlowSequencer::pass_packet(Flow& flow, const TimedPacket& packet, bool passes_other_source) {
   // A slow link leaves the order of a forwarded packet and the waiting ones unknown, so it counts as the later one.
-  const bool is_order_unknown = packet.is_stale && flow.first_index != no_index;
+  const bool is_order_unknown = packet.is_stale && passes_other_source;
   flow.passed_earliest_time =
       std::max(flow.passed_earliest_time, is_order_unknown ? packet.latest_time : packet.earliest_time);
   flow.passed_latest_time = std::max(flow.passed_latest_time, packet.latest_time);
@@ -100,9 +100,7 @@ bool FlowSequencer::resolve_first_packet(TimePoint now) {
   const TimedPacket& packet = queue_.get_first_packet();
   ListNode& node = nodes_.front();
   Flow& flow = flows_.at(node.flow_key);
-  const bool is_overtaken =
-      flow.passed_earliest_time > packet.estimate_arrival_time() + (flow.was_idle ? 0s : max_path_skew);
-  if (is_overtaken || packet.latest_time < now - max_packet_age) {
+  if (flow.has_overtaken(packet) || packet.latest_time < now - max_packet_age) {
     flow.first_index = node.next_index;
     node.source = SourceId::none;
     output_.drop_packet(packet);
@@ -155,9 +153,12 @@ void FlowSequencer::switch_source(Flow& flow) {
 }
 
 void FlowSequencer::release_packets(Flow& flow, TimePoint end_time, TimePoint overtaken_time) {
+  const Flow previous = flow;
   uint64_t end_index = 0;
+  bool has_other_source = false;
   visit_list(flow, [&](SourceId source, const TimedPacket& packet, uint64_t index) {
     if (source == flow.source && packet.earliest_time <= end_time) end_index = index + 1;
+    if (source != flow.source) has_other_source = true;
   });
   for (uint64_t next_index = std::exchange(flow.first_index, no_index); next_index != no_index;) {
     const uint64_t index = next_index;
@@ -169,7 +170,8 @@ void FlowSequencer::release_packets(Flow& flow, TimePoint end_time, TimePoint ov
     }
     node.source = SourceId::none;
     const TimedPacket& packet = queue_.get_packet(index);
-    packet.earliest_time < overtaken_time ? output_.drop_packet(packet) : pass_packet(flow, packet);
+    const bool is_overtaken = packet.earliest_time < overtaken_time || previous.has_overtaken(packet);
+    is_overtaken ? output_.drop_packet(packet) : pass_packet(flow, packet, has_other_source);
   }
 }
 

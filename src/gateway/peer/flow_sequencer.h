@@ -58,6 +58,10 @@ class FlowSequencer {
   };
 
   struct Flow {
+    [[nodiscard]] bool has_overtaken(const TimedPacket& packet) const {
+      return passed_earliest_time > packet.estimate_arrival_time() + (was_idle ? 0s : max_path_skew);
+    }
+
     // It is `none` until a packet has shown where the core sends the flow.
     SourceId source = SourceId::none;
     // The highest earliest_time and the highest latest_time of the packets that have passed.
@@ -87,7 +91,7 @@ class FlowSequencer {
   [[nodiscard]] TimePoint find_input_watermark() const;
   ListNode& get_node(uint64_t index) { return nodes_[index - queue_.get_first_index()]; }
   void append_to_flow(Flow& flow, uint64_t index);
-  void pass_packet(Flow& flow, const TimedPacket& packet);
+  void pass_packet(Flow& flow, const TimedPacket& packet, bool passes_other_source);
   // Returns false if the first packet must go on waiting.
   bool resolve_first_packet(TimePoint now);
   void switch_source(Flow& flow);

@@ -45,8 +45,9 @@ void PeerReceiver::add_connection(StreamId stream_id, SecureStream& stream, cons
                                 .source = sequencer_.add_source(now + settling_duration),
                                 .min_packet_time = std::max(unordered_time_ - FlowSequencer::max_path_skew,
                                                             now - max_connection_delay)});
-    // The core's packets pass without waiting until the new source has settled, and overtake those of such a holder.
-    if (takeover_.first == start.gateway_id && now < std::exchange(takeover_, {}).second + timing::resume_limit)
+    // The core's packets pass without waiting until the new source has settled, and overtake those that have waited for
+    // the takeover.
+    if (now < takeover_time_ + timing::resume_limit && connected_ids_.insert(start.gateway_id).second)
       peer->min_packet_time = now + settling_duration;
   }
   peer->stream_id = stream_id;

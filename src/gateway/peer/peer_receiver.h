@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "gateway/peer/downstream_queue.h"
 #include "gateway/peer/peer_records.h"
 
@@ -20,8 +22,11 @@ class PeerReceiver {
   void expect_forwarder(GatewayId gateway_id);
   // Call it while that gateway cannot connect, because the handover is not committed.
   void restart_connection_timeout();
-  // The gateway is replaced without a handover. If it still runs, the flows that it forwards may have moved here.
-  void record_takeover(GatewayId gateway_id) { takeover_ = {gateway_id, context_.now}; }
+  // The gateway, if any, is replaced without a handover. The flows that it or its standby forward may have moved here.
+  void record_takeover(GatewayId gateway_id) {
+    takeover_time_ = gateway_id != GatewayId{} ? context_.now : distant_past;
+    connected_ids_.clear();
+  }
   void add_connection(StreamId stream_id, SecureStream& stream, const standby::ForwardingStart& start);
   [[nodiscard]] bool has_connection(StreamId stream_id) const;
   // Returns false if the connection should be closed.
@@ -71,8 +76,9 @@ class PeerReceiver {
   TimePoint core_arrival_time_ = distant_past;
   // The latest time at which a packet may have passed without waiting for a gateway that had older ones.
   TimePoint unordered_time_ = distant_past;
-  // The replaced holder until it connects, and the time of the takeover.
-  std::pair<GatewayId, TimePoint> takeover_;
+  // The latest takeover, and the gateways that have connected soon after it.
+  TimePoint takeover_time_ = distant_past;
+  std::set<GatewayId> connected_ids_;
 };
 
 }  // namespace stackbond
