@@ -1,4 +1,4 @@
-/* An operator removes a holder that still runs, and that keeps its lease among voters that the successor cannot reach.
+/* An operator removes a group's only gateway, which still runs and needs no votes while its probes return.
  * A tick is one second. At any time the holder may pause, lose or regain the ledger, and each router may gain or lose
  * the holder's preferred route and the successor's route.
  *

@@ -23,7 +23,9 @@ Hosts filter_hosts(const Hosts& hosts, Predicate predicate) {
 // What works in one DeploymentState.
 class Availability {
  public:
-  Availability(const Scenario& scenario, std::span<const FabricHost> ledger_hosts, const DeploymentState& state)
+  // `restarted_servers` has those that have not reached the ledger since their process ended. It is updated.
+  Availability(const Scenario& scenario, std::span<const FabricHost> ledger_hosts, const DeploymentState& state,
+               std::set<FabricHost>& restarted_servers)
       : scenario_(scenario), state_(state), has_separate_ledger_(ledger_hosts.empty()) {
     find_serving_members(ledger_hosts);
     const Hosts daemons = filter_hosts(get_layout(scenario).list_hosts(),
@@ -43,7 +45,14 @@ class Availability {
     });
     owners_ =
         filter_hosts(servers, [&](FabricHost server) { return has_ingress(server) && has_trunk(server, gateways_); });
-    gateways_ = filter_hosts(gateways_, [&](FabricHost gateway) { return has_trunk(gateway, owners_); });
+    for (const FabricHost server : servers) {
+      if (reaches_ledger(server)) restarted_servers.erase(server);
+    }
+    const Hosts witnesses =
+        filter_hosts(servers, [&](FabricHost server) { return !restarted_servers.contains(server); });
+    gateways_ = filter_hosts(gateways_, [&](FabricHost gateway) {
+      return has_trunk(gateway, owners_) && can_have_lease(gateway, witnesses);
+    });
     impaired_daemons_ = filter_hosts(daemons, [&](FabricHost host) {
       return std::ranges::count(owners_, host) + std::ranges::count(gateways_, host) == 0 ||
              state.stopping_daemons.contains(host) || (!serving_members_.empty() && !reaches_ledger(host));
@@ -116,6 +125,15 @@ class Availability {
     });
   }
 
+  // Otherwise the side with the ledger and the other servers may have taken over.
+  [[nodiscard]] bool can_have_lease(FabricHost gateway, const Hosts& witnesses) const {
+    const size_t count = std::ranges::count_if(witnesses, [&](FabricHost server) {
+      return is_link_working(gateway, server, TransportProtocol::tcp, get_control_address(0).port);
+    });
+    return reaches_ledger(gateway) || 3 * count >= 2 * scenario_.servers.count ||
+           get_layout(scenario_).gateway_count == 1;
+  }
+
   // True if the servers that can take a bundle have a slot for every admitted one.
   [[nodiscard]] bool has_free_slot() const {
     const ServerSettings& settings = scenario_.servers;
@@ -167,6 +185,9 @@ void record_selection(const Scenario& scenario, const FaultSelection& selection,
                        GatewayFaulted{interval.end, static_cast<GatewayId>(index + 1), static_cast<uint8_t>(is_crash),
                                       static_cast<uint8_t>(fault.kind == FaultKind::gateway_pause)}});
     record_impairment(get_gateway_host(index), interval, sink);
+    if (fault.cuts_routers && fault.direction != FaultDirection::outbound)
+      sink.record_event(
+          {fault.start, 0, CoreLinkFailed{interval.end, static_cast<GatewayId>(index + 1), min_link_detection_time}});
   }
   for (const size_t index : selection.server_indexes) {
     sink.record_event({fault.start, 0,
@@ -201,14 +222,20 @@ void record_deployment_faults(const Scenario& scenario, std::span<const FaultSel
                               std::span<const FabricHost> ledger_hosts, std::span<const DeploymentState> states,
                               EventSink& sink) {
   for (const FaultSelection& selection : selections) record_selection(scenario, selection, sink);
+  std::set<FabricHost> restarted_servers;
   std::map<OutageKind, std::vector<Interval>> outages;
   std::map<FabricHost, std::vector<Interval>> impairments;
   std::map<FabricHost, std::vector<Interval>> shutdowns;
   for (size_t index = 0; index < states.size(); ++index) {
     const Duration run_end = get_run_end(scenario);
     const Interval interval{states[index].time, index + 1 < states.size() ? states[index + 1].time : 2 * run_end};
+    for (size_t server = 0; server < scenario.servers.count; ++server) {
+      const FabricHost host = get_server_host(server);
+      if (states[index].effects.get_state(host) == RunState::killed || states[index].killed_daemons.contains(host))
+        restarted_servers.insert(host);
+    }
     if (interval.begin >= std::min(interval.end, run_end)) continue;
-    const Availability availability(scenario, ledger_hosts, states[index]);
+    const Availability availability(scenario, ledger_hosts, states[index], restarted_servers);
     for (const OutageKind kind : {OutageKind::path, OutageKind::ingress, OutageKind::owner, OutageKind::gateway}) {
       if (availability.has_outage(kind)) extend_intervals(outages[kind], interval);
     }

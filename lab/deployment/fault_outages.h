@@ -24,6 +24,8 @@ struct DeploymentState {
   FaultEffects effects;
   // These do not run, although their hosts and ledger members do.
   std::set<FabricHost> stopped_daemons;
+  // Those of them that have lost their memory.
+  std::set<FabricHost> killed_daemons;
   // The operator is stopping these, so they take nothing new.
   std::set<FabricHost> stopping_daemons;
   // The router sends these no datagram of a site.

@@ -73,6 +73,7 @@ DeploymentState FaultScheduler::get_state() const {
   for (const size_t index : active_indexes_) {
     const Disturbance& disturbance = plan_.disturbances[index];
     if (disturbance.kind <= DisturbanceKind::thread_pause) state.stopped_daemons.insert(disturbance.host);
+    if (disturbance.kind == DisturbanceKind::process_kill) state.killed_daemons.insert(disturbance.host);
     if (disturbance.kind == DisturbanceKind::fabric_degradation &&
         is_link_failed(disturbance.degradation.max_delay, disturbance.degradation.loss_probability)) {
       for (const FabricHost peer : hosts) {

@@ -73,7 +73,9 @@ class Gateway::Impl {
     update_core_watermark();
     context_.capture.stamp_packets(now);
     context_.last_core_packet_time = std::min(context_.last_core_packet_time, now);
-    context_.health.update(context_.store.has_quorum());
+    const auto has_workers = [this](ServerId id) { return context_.directory.has_workers(id); };
+    context_.health.update(context_.store.has_quorum(),
+                           std::ranges::any_of(context_.witnesses.get_responsive_ids(), has_workers));
     if (!context_.is_draining) context_.drain_start_time = now;
     context_.is_draining = context_.directory.is_drained() || shutdown_deadline_ != no_deadline;
     if (shutdown_deadline_ != no_deadline) poll_shutdown();

@@ -46,6 +46,8 @@ class ControlContext {
   TimePoint now;
   // How much longer the timeouts of failure detection are, because heartbeats or this thread are slow.
   Duration overload_extension{};
+  // A gateway answers this server, or the group has no shard.
+  bool reaches_gateway = true;
   Counters<ControlCounter> counters;
   Counters<DropReason> drops;
   EpochLog epoch_log;

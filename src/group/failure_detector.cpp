@@ -16,6 +16,11 @@ constexpr Duration silence_report_lifetime = 3 * heartbeat_interval;
 // When most of a member's monitors have failed too, one monitor that nobody contradicts evicts it after this time.
 constexpr Duration lone_eviction_timeout = timing::resume_limit / 2;
 constexpr Duration alive_report_lifetime = lone_eviction_timeout - 2 * silence_timeout;
+constexpr size_t max_sample_size = 32;
+// A survey starts after so much silence, and has two rounds before an eviction.
+constexpr Duration survey_delay = silence_timeout - 2 * heartbeat_interval;
+// The larger side's evictions commit within this time, if it runs and has the ledger.
+constexpr Duration smaller_side_delay = timing::progress_timeout;
 // Slow heartbeats mean overload, under which an eviction only adds load. The silence timeout therefore grows by this
 // multiple of the slowest recent round trip above the tolerated one.
 constexpr int congestion_factor = 8;
@@ -28,6 +33,7 @@ constexpr int extension_decay_divisor = 30;
 void FailureDetector::handle_directory_change() {
   std::vector<ServerId> ring = directory_.get_active_ids();
   std::ranges::sort(ring, {}, [](ServerId server_id) { return mix_bits(to_underlying(server_id)); });
+  sample_ids_.assign(ring.begin(), ring.begin() + static_cast<ptrdiff_t>(std::min(ring.size(), max_sample_size)));
   const auto self = std::ranges::find(ring, context_.self_id);
   auto previous_targets = std::exchange(targets_, {});
   if (self == ring.end()) return;
@@ -39,7 +45,12 @@ void FailureDetector::handle_directory_change() {
     const ServerId target_id = ring[target_index % ring.size()];
     const Incarnation incarnation = directory_.find_member(target_id)->get_incarnation();
     Target& target = targets_[target_id] = std::move(previous_targets[target_id]);
-    if (target.incarnation != incarnation) target = {.incarnation = incarnation, .last_answered_time = context_.now};
+    if (target.incarnation != incarnation) {
+      const SurveyedMember* surveyed = find_surveyed_member(target_id);
+      target = {.incarnation = incarnation,
+                .last_answered_time =
+                    surveyed != nullptr ? std::max(surveyed->start_time, surveyed->answered_time) : context_.now};
+    }
     target.other_monitors.clear();
     for (size_t offset = 1; offset <= count; ++offset) {
       if (offset != distance) target.other_monitors.push_back(ring[(target_index + offset) % ring.size()]);
@@ -55,8 +66,12 @@ void FailureDetector::handle_heartbeat_request() {
 void FailureDetector::handle_heartbeat_response(ServerId sender, const control::HeartbeatResponse& response) {
   const auto entry = targets_.find(sender);
   const TimePoint send_time{Duration(response.request_send_time())};
-  if (entry == targets_.end() || send_time > context_.now) return;
-  if (Incarnation{response.incarnation()} != entry->second.incarnation) return;
+  const Incarnation incarnation{response.incarnation()};
+  if (send_time > context_.now) return;
+  const auto surveyed = surveyed_members_.find(sender);
+  if (surveyed != surveyed_members_.end() && surveyed->second.incarnation == incarnation)
+    surveyed->second.answered_time = std::max(surveyed->second.answered_time, send_time);
+  if (entry == targets_.end() || incarnation != entry->second.incarnation) return;
   observe_delay(context_.now - send_time);
   entry->second.last_answered_time = std::max(entry->second.last_answered_time, send_time);
 }
@@ -86,16 +101,86 @@ TimePoint FailureDetector::poll() {
   if (!targets_.empty()) observe_delay(lateness);
   context_.overload_extension -= context_.overload_extension / extension_decay_divisor;
   last_heartbeat_time_ = now;
+  if (lateness > heartbeat_interval) {
+    for (auto& [target_id, target] : targets_)
+      target.last_answered_time = std::min(now, target.last_answered_time + lateness);
+    surveyed_members_.clear();
+  }
+  survey_members();
   for (auto& [target_id, target] : targets_) {
-    if (lateness > heartbeat_interval) target.last_answered_time = std::min(now, target.last_answered_time + lateness);
-    control::HeartbeatRequest& request = *messenger_.add_message(target_id).mutable_heartbeat_request();
-    request.set_send_time(now.time_since_epoch().count());
-    request.set_has_quorum(context_.has_quorum());
+    send_heartbeat(target_id);
     if (!is_silent(target)) continue;
     for (const ServerId monitor_id : target.other_monitors) send_liveness_report(monitor_id, target_id, target);
     evict_if_agreed(target_id, target);
   }
   return next_heartbeat_time_ = now + heartbeat_interval;
+}
+
+void FailureDetector::send_heartbeat(ServerId server_id) {
+  control::HeartbeatRequest& request = *messenger_.add_message(server_id).mutable_heartbeat_request();
+  request.set_send_time(context_.now.time_since_epoch().count());
+  request.set_has_quorum(context_.has_quorum());
+}
+
+void FailureDetector::survey_members() {
+  const Member* self = directory_.find_member(context_.self_id);
+  const bool is_evicted = self != nullptr && !self->is_active() && !self->record.has_left();
+  const bool has_late_target = std::ranges::any_of(targets_, [this](const auto& entry) {
+    return context_.now - entry.second.last_answered_time >= survey_delay + context_.overload_extension;
+  });
+  if (!is_evicted && !has_late_target) return surveyed_members_.clear();
+  std::map<ServerId, SurveyedMember> members;
+  for (const ServerId id : sample_ids_) {
+    if (id == context_.self_id) continue;
+    const SurveyedMember* known = find_surveyed_member(id);
+    const auto target = targets_.find(id);
+    members[id] =
+        known != nullptr ? *known : SurveyedMember{directory_.find_member(id)->get_incarnation(), context_.now};
+    if (target == targets_.end()) send_heartbeat(id);
+  }
+  surveyed_members_ = std::move(members);
+}
+
+const FailureDetector::SurveyedMember* FailureDetector::find_surveyed_member(ServerId server_id) const {
+  const auto entry = surveyed_members_.find(server_id);
+  const bool is_current =
+      entry != surveyed_members_.end() && directory_.is_active(server_id, entry->second.incarnation);
+  return is_current ? &entry->second : nullptr;
+}
+
+bool FailureDetector::is_reached(ServerId server_id) const {
+  const SurveyedMember* member = find_surveyed_member(server_id);
+  return server_id == context_.self_id ||
+         (member != nullptr &&
+          member->answered_time > last_heartbeat_time_ - survey_delay - context_.overload_extension);
+}
+
+size_t FailureDetector::count_reached_members() const {
+  return std::ranges::count_if(sample_ids_, [this](ServerId id) { return is_reached(id); });
+}
+
+// The first member of the sample breaks a tie. A side without a gateway could serve nobody.
+Duration FailureDetector::get_side_timeout() const {
+  if (!context_.reaches_gateway) return lone_eviction_timeout + smaller_side_delay;
+  const size_t count = count_reached_members();
+  if (2 * count + (is_reached(sample_ids_.front()) ? 1 : 0) > sample_ids_.size()) return silence_timeout;
+  return 3 * count > sample_ids_.size() ? silence_timeout + smaller_side_delay : lone_eviction_timeout;
+}
+
+// A monitor that has fallen silent together with the target has no vote.
+bool FailureDetector::has_monitor_majority(const Target& target) const {
+  int margin = 1;
+  for (const ServerId monitor_id : target.other_monitors) {
+    const auto report = target.silence_report_times.find(monitor_id);
+    const SurveyedMember* monitor = find_surveyed_member(monitor_id);
+    if (report != target.silence_report_times.end() && context_.now - report->second <= silence_report_lifetime) {
+      ++margin;
+    } else if (monitor == nullptr || monitor->start_time > last_heartbeat_time_ - 2 * heartbeat_interval ||
+               monitor->answered_time > target.last_answered_time + heartbeat_interval) {
+      --margin;
+    }
+  }
+  return margin > 0;
 }
 
 bool FailureDetector::has_silent_majority() const {
@@ -122,16 +207,13 @@ void FailureDetector::send_liveness_report(ServerId destination, ServerId target
 void FailureDetector::evict_if_agreed(ServerId target_id, Target& target) {
   // Without a quorum the transaction would wait, and could evict a member that has long recovered.
   if (target.is_evicting || !membership_.is_member() || !context_.has_quorum()) return;
-  const auto silence_report_count =
-      1 + std::ranges::count_if(target.other_monitors, [&](ServerId monitor_id) {
-        const auto entry = target.silence_report_times.find(monitor_id);
-        return entry != target.silence_report_times.end() && context_.now - entry->second <= silence_report_lifetime;
-      });
-  const bool has_majority = 2 * silence_report_count > std::ssize(target.other_monitors) + 1;
-  const bool is_silent_for_long =
-      last_heartbeat_time_ - target.last_answered_time >= lone_eviction_timeout + context_.overload_extension &&
-      context_.now - target.last_alive_report_time >= alive_report_lifetime;
-  if ((!has_majority && !is_silent_for_long) || !directory_.is_active(target_id, target.incarnation)) return;
+  const Duration silence = last_heartbeat_time_ - target.last_answered_time - context_.overload_extension;
+  const bool is_uncontradicted =
+      silence >= lone_eviction_timeout && context_.now - target.last_alive_report_time >= alive_report_lifetime;
+  if (silence < get_side_timeout() || (!has_monitor_majority(target) && !is_uncontradicted) ||
+      !directory_.is_active(target_id, target.incarnation)) {
+    return;
+  }
 
   target.is_evicting = true;
   const Member& member = *directory_.find_member(target_id);

@@ -11,6 +11,10 @@ namespace stackbond {
 
 // Monitors the members that precede this one on a hash ring, and evicts one that is silent at a majority of its
 // monitors.
+//
+// While a target is late, and while this server is evicted, it also *surveys* a sample of all members, which is the
+// same at every server. In a partition, the side with more of them evicts first, so that the sides do not evict each
+// other.
 class FailureDetector {
  public:
   static constexpr size_t monitor_count = 5;
@@ -28,6 +32,8 @@ class FailureDetector {
   TimePoint poll();
   // Returns whether more than half of the monitored members are silent.
   [[nodiscard]] bool has_silent_majority() const;
+  // Requires that this server is evicted. It is true if the group has no member.
+  [[nodiscard]] bool reaches_half_of_members() const { return 2 * count_reached_members() >= sample_ids_.size(); }
 
  private:
   struct Target {
@@ -41,6 +47,22 @@ class FailureDetector {
     bool is_evicting = false;
   };
 
+  struct SurveyedMember {
+    Incarnation incarnation{};
+    TimePoint start_time;
+    // When the latest answered request was sent.
+    TimePoint answered_time = distant_past;
+  };
+
+  void send_heartbeat(ServerId server_id);
+  void survey_members();
+  // Returns null unless the survey includes this incarnation.
+  [[nodiscard]] const SurveyedMember* find_surveyed_member(ServerId server_id) const;
+  [[nodiscard]] bool is_reached(ServerId server_id) const;
+  [[nodiscard]] size_t count_reached_members() const;
+  // Returns for how long a member must be silent before this server's side may evict it.
+  [[nodiscard]] Duration get_side_timeout() const;
+  [[nodiscard]] bool has_monitor_majority(const Target& target) const;
   void observe_delay(Duration delay);
   [[nodiscard]] bool is_silent(const Target& target) const;
   void send_liveness_report(ServerId destination, ServerId target_id, const Target& target);
@@ -51,6 +73,9 @@ class FailureDetector {
   const Membership& membership_;
   Messenger& messenger_;
   std::map<ServerId, Target> targets_;
+  std::vector<ServerId> sample_ids_;
+  // It is empty without a survey.
+  std::map<ServerId, SurveyedMember> surveyed_members_;
   TimePoint next_heartbeat_time_ = distant_past;
   // When this monitor last sent heartbeats, which is when it last judged its targets.
   TimePoint last_heartbeat_time_ = distant_past;

@@ -14,8 +14,7 @@ class Membership {
   Membership(ControlContext& context, const Directory& directory, ledger::MemberRecord record,
              std::function<void()> handle_eviction);
 
-  // Registers only while `is_healthy`.
-  TimePoint poll(bool is_healthy);
+  TimePoint poll(bool may_register);
   // Ends the membership for good. The peers then need no failure detection.
   void leave_group();
   // Reports a revision of the own member record, from any source. One above the registration ends the membership.

@@ -35,6 +35,9 @@ inline constexpr std::string_view lineage_key = "/stackbond/v1/group/lineage";
 // Followed by 0, 1, 2 and so on. Each holds a PoolRecord.
 inline constexpr std::string_view pool_prefix = "/stackbond/v1/provisioning/pools/";
 inline constexpr std::string_view bundle_prefix = "/stackbond/v1/bundles/";
+// Exists while an evicted server waits for an answer of the members (group/side_arbiter.h). No backup has it.
+inline constexpr std::string_view challenge_prefix = "/stackbond/challenges/";
+inline constexpr std::string_view challenge_key = "/stackbond/challenges/members";
 
 using PartitionIndex = uint16_t;
 inline constexpr PartitionIndex partition_count = 1024;

@@ -130,12 +130,7 @@ class Survey {
       shard.set_takeover_number(std::max(shard.takeover_number(), status.takeover_number()));
       shard.set_is_takeover_allowed(status.is_takeover_allowed());
       *shard.mutable_witness_ids() = status.witness_ids();
-      shard.clear_earlier_leases();
-      // A successor waits for the standby's vote too. A named standby would delay the holder's own restart.
-      ledger::ShardLease& lease = *shard.add_earlier_leases();
-      lease.set_holder_id(gateway.gateway_id());
-      lease.set_standby_id(status.standby_id());
-      *lease.mutable_witness_ids() = status.witness_ids();
+      shard.set_lease_fallback(static_cast<ledger::LeaseFallback>(status.lease_fallback()));
     }
   }
 

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/token_bucket.h"
-#include "group/failure_detector.h"
 #include "group/ledger_isolation.h"
+#include "group/side_arbiter.h"
 #include "server/bundle_mover.h"
 #include "server/change_notifier.h"
 #include "server/demotion.h"
@@ -49,6 +49,7 @@ class ControlPlane::Impl {
                    [this](ServerId sender, const control::Message& message) { handle_message(sender, message); }),
         membership_(context_, directory_, make_member_record(options), [this] { ownership_.drop_all_bundles(); }),
         failure_detector_(context_, directory_, membership_, messenger_),
+        arbiter_(context_, directory_, membership_, failure_detector_, options.control_address),
         cache_(context_, directory_,
                [this](BundleId bundle_id, const VersionedRecord& record) {
                  coordinator_.handle_record_change(bundle_id, record);
@@ -117,8 +118,12 @@ class ControlPlane::Impl {
   TimePoint poll(TimePoint now) {
     context_.now = now;
     context_.run_store_callbacks();
-    TimePoint deadline = membership_.poll(health_.is_healthy(now));
-    if (directory_.take_change()) handle_directory_change();
+    context_.reaches_gateway = reaches_gateway();
+    const bool has_directory_change = directory_.take_change();
+    if (has_directory_change) failure_detector_.handle_directory_change();
+    arbiter_.poll(health_.is_healthy(now));
+    TimePoint deadline = membership_.poll(health_.is_healthy(now) && arbiter_.permits_registration());
+    if (has_directory_change) handle_directory_change();
     deadline = std::min({deadline, failure_detector_.poll(), ownership_.poll(), queries_.get_acceptor().poll(now)});
     deadline = std::min(deadline, drain_.poll({ownership_.get_bundle_count(), health_.get_channel_count(),
                                                health_.get_ingress_datagram_count()}));
@@ -145,9 +150,13 @@ class ControlPlane::Impl {
   }
 
  private:
+  [[nodiscard]] bool reaches_gateway() const {
+    return context_.now - queries_.get_witness().get_heartbeat_time() < timing::silence_timeout ||
+           !health_.get_reachable_shards().empty() || directory_.get_shard_addresses().empty();
+  }
+
   // The loss of only the ledger or only the shards can affect every server, and established bundles must then keep
-  // their routes. Hosts that are cut off together keep the leases of the shards whose holder and standby are among
-  // them.
+  // their routes.
   [[nodiscard]] bool is_cut_off() const {
     const size_t leased_count = health_.count_leased_shards();
     if (leased_count > 0 && 2 * leased_count >= directory_.get_shard_addresses().size()) return false;
@@ -168,7 +177,6 @@ class ControlPlane::Impl {
                                  member.is_active()};
     }
     for (uint16_t index = 0; index < options_.worker_count; ++index) post_command_(index, UpdateRoutes{table});
-    failure_detector_.handle_directory_change();
     cache_.handle_directory_change();
     coordinator_.handle_directory_change();
     mover_.handle_directory_change(membership_.get_incarnation());
@@ -340,6 +348,7 @@ class ControlPlane::Impl {
     }
     status.set_reachable_shard_count(directory_.get_shard_addresses().size() - status.unreachable_shard_ids_size());
     status.set_is_draining(drain_.is_draining());
+    status.set_has_preferred_route(get_route_state() == RouteState::preferred);
     status.set_is_demoted(demotion_.is_demoted());
     status.set_wall_time(to_stored_time(read_wall_clock_()));
     status.set_has_quorum(context_.has_quorum());
@@ -365,6 +374,7 @@ class ControlPlane::Impl {
   Messenger messenger_;
   Membership membership_;
   FailureDetector failure_detector_;
+  SideArbiter arbiter_;
   PartitionCache cache_;
   Coordinator coordinator_;
   Handshaker handshaker_;

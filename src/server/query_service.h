@@ -31,6 +31,7 @@ class QueryService {
   void set_fence_handler(FenceHandler apply_fence) { apply_fence_ = std::move(apply_fence); }
   void handle_event(BundlesQueried event);
   StreamAcceptor& get_acceptor() { return acceptor_; }
+  [[nodiscard]] const ShardWitness& get_witness() const { return witness_; }
 
  private:
   struct Query {

@@ -9,7 +9,7 @@ import time
 
 from fixture.peer_filter import block_peers
 from fixture.recorded_group import Deployment, Recorder
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 
 SITE_COUNT = 8
 MAX_STALL_S = 3
@@ -31,4 +31,4 @@ def check_promise():
     return max(stalls) <= MAX_STALL_S, format_result(f"stalls of at most {MAX_STALL_S} s", stalls)
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

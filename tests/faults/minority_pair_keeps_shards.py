@@ -8,7 +8,7 @@ shard are the pair without the ledger's quorum. With --control they are in diffe
 import time
 
 from fixture.recorded_group import Deployment, Recorder
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.system import run_command
 
 SITE_COUNT = 3
@@ -53,4 +53,4 @@ def check_promise():
     return stall_s <= MAX_STALL_S, format_result(f"a stall of at most {MAX_STALL_S} s", f"{stall_s:.1f} s")
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -11,7 +11,7 @@ import time
 
 from fixture.peer_filter import block_peers
 from fixture.recorded_group import Deployment, Recorder
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 
 SITE_COUNT = 6
 MIN_STALL_S = 0.3
@@ -39,4 +39,4 @@ def check_promise():
     return max(totals) <= MAX_TOTAL_STALL_S, format_result(f"stalls of at most {MAX_TOTAL_STALL_S} s in total", totals)
 
 
-run_test(check_promise, Expected.INTERMITTENT_FAILURE)
+run_test(check_promise)

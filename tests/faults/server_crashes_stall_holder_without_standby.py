@@ -8,15 +8,16 @@ standby get SIGKILL. The third gateway is drained, and the ledger keeps its quor
 import signal
 import time
 
+from fixture.ledger_filter import select_owner_and_holder
 from fixture.recorded_group import Deployment, record_trigger
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 
 MAX_STALL_S = 0.5
 
 
 def check_promise():
     group = Deployment(1)
-    holder = group.get_holder_host(0)
+    holder, _ = select_owner_and_holder(group)
     other_hosts = [host for host in group.hosts if host != holder]
     for command in ("drain", "undrain"):
         for host in other_hosts:
@@ -34,4 +35,4 @@ def check_promise():
     return stall_s <= MAX_STALL_S, format_result(f"a stall of at most {MAX_STALL_S} s", f"{stall_s:.2f} s")
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -43,7 +43,7 @@ TEST_F(MinorityHolderTest, IsReplacedAfterSimultaneousResets) {
 TEST_F(MinorityHolderTest, IsReplacedAfterConsecutiveResets) {
   holder.rejected_peers = {&second_server, &third_server};
   group.run_for(2s);
-  ASSERT_THAT(group.read_shard().witness_ids(), testing::ElementsAre(1));
+  ASSERT_THAT(group.read_shard().witness_ids(), testing::IsEmpty());
   standby.rejected_peers = {&holder, &first_server};
   group.run_for(1500ms);
   EXPECT_EQ(get_standby_role(), "holder");
@@ -53,7 +53,7 @@ TEST_F(MinorityHolderTest, ContinuesIfNoGatewayTakesOver) {
   standby.is_paused = true;
   holder.rejected_peers = {&standby, &second_server, &third_server};
   group.run_for(1800ms);
-  EXPECT_THAT(group.read_shard().witness_ids(), testing::ElementsAre(1));
+  EXPECT_EQ(group.read_shard().lease_fallback(), ledger::FALLBACK_LEDGER);
   EXPECT_FALSE(holder.routes.preferred.empty());
 }
 

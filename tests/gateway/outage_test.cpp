@@ -9,6 +9,7 @@ namespace {
 class OutageTest : public testing::Test {
  protected:
   OutageTest() {
+    group.start_witness(1);
     group.add_pool("100.64.0.0/12", 1);
     group.run_for(1400ms);
   }
@@ -168,7 +169,7 @@ TEST_F(OutageTest, CrashIsListedUntilTheLastRouterUsesTheStandby) {
   second.core_port.foreign_routes = {{1, address}};
   group.run_for(60ms);
   second.core_port.foreign_routes.clear();
-  expect_outage(start_time, 220ms, 300ms);
+  expect_outage(start_time, 220ms, 220ms + witness::heartbeat_interval);
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ class PeerForwardingTest : public testing::Test {
   static constexpr uint32_t subscriber_address = 0x64400002;
 
   PeerForwardingTest() {
+    group.start_witness(1);
     group.add_pool("100.64.0.0/12", 1);
     ledger::BundleRecord record;
     record.set_ipv4_address(subscriber_address);
@@ -180,8 +181,6 @@ TEST_F(PeerForwardingTest, HolderDropsWhatItsStandbyHasQueuedDuringItsPause) {
 }
 
 TEST_F(PeerForwardingTest, ShutdownWaitsForAsLongAsPacketsArrive) {
-  group.start_witness(1);
-  group.run_for(1s);
   first.gateway->start_shutdown(group.now, Gateway::shutdown_timeout);
   wait_until_second_serves();
   for (int count = 0; count < 60; ++count) {

@@ -69,32 +69,93 @@ TEST_F(ShardLeaseTest, ThirdGatewayReplacesAHolderThatFailsWithItsStandby) {
   EXPECT_TRUE(is_serving(*other));
 }
 
-TEST_F(ShardLeaseTest, NobodyReplacesAHolderThatMayHaveItsStandbyAndAServer) {
+TEST_F(ShardLeaseTest, ThirdGatewayReplacesAHolderThatFailsWithItsStandbyAndTwoServers) {
   holder.is_paused = standby->is_paused = true;
-  pause_servers(1);
-  group.run_for(3s);
-  EXPECT_EQ(group.read_shard().holder_id(), 1);
+  pause_servers(2);
+  group.run_for(standby::takeover_delay);
+  EXPECT_FALSE(is_serving(*other));
+  group.run_for(700ms);
+  EXPECT_TRUE(is_serving(*other));
 }
 
-TEST_F(ShardLeaseTest, StandbyNeedsHalfOfTheVotersForATakeover) {
+TEST_F(ShardLeaseTest, StandbyNeedsOverAThirdOfTheWitnessesForATakeover) {
   holder.is_paused = true;
-  pause_servers(3);
+  pause_servers(4);
   group.run_for(3s);
   EXPECT_EQ(group.read_shard().holder_id(), 1);
+  pause_servers(3);
+  group.run_for(1s);
+  EXPECT_TRUE(is_serving(*standby));
+}
+
+TEST_F(ShardLeaseTest, HolderWithoutTheLedgerNeedsTwoThirdsOfTheWitnesses) {
+  group.has_quorum = false;
+  standby->is_paused = true;
+  pause_servers(1);
+  group.run_for(5s);
+  EXPECT_TRUE(has_lease());
+  standby->is_paused = false;
+  pause_servers(2);
+  group.run_for(standby::lease_duration + GatewayGroup::step_duration);
+  EXPECT_FALSE(has_lease());
+}
+
+TEST_F(ShardLeaseTest, HolderWithoutTheLedgerContinuesAfterALongPause) {
+  group.has_quorum = false;
+  holder.is_paused = true;
+  group.run_for(10s);
+  holder.is_paused = false;
+  group.run_for(300ms);
+  EXPECT_TRUE(has_lease());
+}
+
+TEST_F(ShardLeaseTest, LedgerReplacesFailedWitnessesWithoutAGap) {
+  pause_servers(3);
+  for (int step = 0; step < 400; ++step) {
+    group.run_for(GatewayGroup::step_duration);
+    ASSERT_TRUE(has_lease());
+  }
+  EXPECT_EQ(group.read_shard().lease_fallback(), ledger::FALLBACK_LEDGER);
+  group.has_quorum = false;
+  group.run_for(standby::lease_duration + GatewayGroup::step_duration);
+  EXPECT_FALSE(has_lease());
+  pause_servers(1);
+  group.run_for(700ms);
+  EXPECT_TRUE(has_lease());
+}
+
+TEST_F(ShardLeaseTest, SuccessorWaitsForAWholeLeaseAfterItsCommitIfTheLedgerVotes) {
+  pause_servers(2);
+  group.run_for(1s);
+  holder.rejected_peers = {standby, other, servers[2], servers[3], servers[4]};
+  holder.sends_commits = false;
+  while (group.read_shard().holder_id() == 1) group.run_for(GatewayGroup::step_duration);
+  group.run_for(standby::takeover_delay - GatewayGroup::step_duration);
+  EXPECT_FALSE(is_serving(*standby));
+  group.run_for(50ms);
+  EXPECT_TRUE(is_serving(*standby));
+}
+
+TEST_F(ShardLeaseTest, HolderWithoutLeaseAndLedgerHandsOverToAStandbyWithTheLedger) {
+  holder.has_ledger_link = holder.reports_quorum = false;
   pause_servers(2);
   group.run_for(1s);
   EXPECT_TRUE(is_serving(*standby));
 }
 
-TEST_F(ShardLeaseTest, HolderWithoutStandbyAndLedgerNeedsAMajority) {
-  group.has_quorum = false;
-  standby->is_paused = true;
-  pause_servers(2);
-  group.run_for(3s);
-  EXPECT_TRUE(has_lease());
-  pause_servers(3);
-  group.run_for(standby::lease_duration + GatewayGroup::step_duration);
-  EXPECT_FALSE(has_lease());
+TEST_F(ShardLeaseTest, RemovedHolderWithTooFewWitnessesMustBeDeclaredStopped) {
+  holder.is_paused = true;
+  pause_servers(4);
+  group.store.apply_transaction({.writes = {{make_gateway_key(GatewayId{1}), std::nullopt}}});
+  group.run_for(10s);
+  GatewayGroup::Node& successor =
+      group.read_shard().holder_id() == to_underlying(standby->options.gateway_id) ? *standby : *other;
+  EXPECT_EQ(group.query_gateway(successor, {}).gateway().unvoted_shard_count(), 1);
+  ledger::ShardRecord record = group.read_shard();
+  record.add_stopped_gateway_ids(1);
+  group.store.write_key(make_shard_key(ShardId{1}), record.SerializeAsString());
+  group.run_for(1s);
+  EXPECT_TRUE(is_serving(successor));
 }
 
 TEST_F(ShardLeaseTest, HolderForwardsNoDownstreamPacketWithoutALease) {
@@ -144,20 +205,17 @@ TEST_F(ShardLeaseTest, ResumedHolderForwardsNoDownstreamPacketBeforeItRenewsItsL
   EXPECT_EQ(read_downstream_counters(holder).lost_packets(), 1);
 }
 
-TEST_F(ShardLeaseTest, HolderWithItsStandbyNeedsOneServer) {
-  group.has_quorum = false;
-  pause_servers(4);
-  group.run_for(3s);
-  EXPECT_TRUE(has_lease());
-}
-
-TEST_F(ShardLeaseTest, SilentServersAreNoVotersUntilTheyReturn) {
-  pause_servers(2);
+TEST_F(ShardLeaseTest, SilentServersStayWitnessesWhileOverAThirdRespond) {
+  pause_servers(3);
   group.run_for(1500ms);
-  EXPECT_THAT(group.read_shard().witness_ids(), testing::ElementsAre(3, 4, 5));
+  EXPECT_THAT(group.read_shard().witness_ids(), testing::ElementsAre(1, 2, 3, 4, 5));
+  pause_servers(4);
+  group.run_for(1500ms);
+  EXPECT_THAT(group.read_shard().witness_ids(), testing::IsEmpty());
   pause_servers(0);
   group.run_for(1500ms);
   EXPECT_THAT(group.read_shard().witness_ids(), testing::ElementsAre(1, 2, 3, 4, 5));
+  EXPECT_EQ(group.read_shard().lease_fallback(), ledger::FALLBACK_NONE);
 }
 
 TEST_F(ShardLeaseTest, DrainingHolderReplacesAStandbyWithoutACorePath) {
@@ -286,6 +344,10 @@ TEST_F(ShardLeaseTest, PathFailureOfAGatewayWithoutARoleLastsUntilItsDefaultRout
 }
 
 TEST_F(ShardLeaseTest, HolderThatAcceptsNoConnectionIsReplaced) {
+  ledger::MemberRecord record;
+  ASSERT_TRUE(record.ParseFromString(group.store.read_key(make_member_key(ServerId{1})).value));
+  record.set_worker_count(1);
+  group.store.write_key(make_member_key(ServerId{1}), record.SerializeAsString());
   standby->accepts_connections = false;
   holder.is_paused = true;
   group.run_for(2800ms);

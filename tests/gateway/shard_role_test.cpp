@@ -38,12 +38,6 @@ class ShardRoleTest : public testing::Test {
     startup_transcript = group.take_transcript();
   }
 
-  // It passes the other gateway's counts on to the holder.
-  void start_witness() {
-    group.start_witness(1);
-    group.run_for(1s);
-  }
-
   static void send_core_packets(GatewayGroup::Node& node, size_t count, uint32_t source = first_pool_address) {
     const Bytes packet = make_ip_packet(IpAddress::from_ipv4(source), IpAddress::from_ipv4(first_pool_address));
     for (size_t index = 0; index < count; ++index) node.gateway->handle_core_packet(packet);
@@ -66,6 +60,7 @@ class ShardRoleTest : public testing::Test {
   GatewayGroup group;
   GatewayGroup::Node& first = group.start_gateway(1);
   GatewayGroup::Node& second = group.start_gateway(2);
+  GatewayGroup::Node& server = group.start_witness(1);
   std::vector<std::string> startup_transcript;
 };
 
@@ -106,7 +101,6 @@ TEST_F(ShardRoleTest, DrainedHolderHandsOverAndBecomesIdle) {
 }
 
 TEST_F(ShardRoleTest, HolderResumesIfTheLedgerFailsDuringAHandover) {
-  start_witness();
   group.store.write_key(make_drain_key(GatewayId{1}), "");
   while (first.gateway->get_role_name(ShardId{1}) == "holder") group.run_for(5ms);
   group.has_quorum = false;
@@ -140,7 +134,7 @@ TEST_F(ShardRoleTest, HolderResumesOnlyAfterTheSuccessorHasAborted) {
 }
 
 TEST_F(ShardRoleTest, DrainedGatewayReplacesAFailedSuccessor) {
-  for (uint16_t id = 1; id <= 3; ++id) group.start_witness(id);
+  for (uint16_t id = 2; id <= 3; ++id) group.start_witness(id);
   group.run_for(1s);
   group.store.write_key(make_drain_key(GatewayId{1}), "");
   group.run_for(3s);
@@ -150,7 +144,7 @@ TEST_F(ShardRoleTest, DrainedGatewayReplacesAFailedSuccessor) {
 }
 
 TEST_F(ShardRoleTest, ShutdownWaitsForTheReplacementOfAFailedSuccessor) {
-  for (uint16_t id = 1; id <= 3; ++id) group.start_witness(id);
+  for (uint16_t id = 2; id <= 3; ++id) group.start_witness(id);
   group.run_for(1s);
   first.gateway->start_shutdown(group.now, 10s);
   for (int count = 0; count < 1000 && group.read_shard().holder_id() == 1; ++count) group.run_for(5ms);
@@ -242,7 +236,7 @@ TEST(TakeoverNumberTest, RisesAfterTheRestoreOfAnOldRecord) {
 
 TEST_F(ShardRoleTest, HolderLosesItsPreferenceWithItsLease) {
   group.has_quorum = false;
-  second.is_paused = true;
+  server.is_paused = true;
   group.run_for(600ms);
   EXPECT_THAT(first.routes.preferred, IsEmpty());
   EXPECT_THAT(format_prefixes(first.routes.backup), Contains("100.64.0.0/12"));
@@ -260,7 +254,8 @@ TEST_F(ShardRoleTest, StandbyCountsWhatArrivesBeforeItsTakeoverAndRecordsTheOuta
   ASSERT_EQ(group.read_shard().outages_size(), 1);
   const ledger::ShardOutage outage = group.read_shard().outages(0);
   EXPECT_EQ(outage.gateway_id(), 1);
-  EXPECT_THAT(crash_ms - outage.start_unix_ms(), testing::AllOf(testing::Ge(0), testing::Le(50)));
+  EXPECT_THAT(crash_ms - outage.start_unix_ms(),
+              testing::AllOf(testing::Ge(0), testing::Le(witness::heartbeat_interval / 1ms)));
   EXPECT_NEAR(outage.end_unix_ms() - crash_ms, 200, 5);
 }
 
@@ -317,7 +312,6 @@ TEST_F(ShardRoleTest, ShutdownWaitsUntilTheCorePortIsEmpty) {
 }
 
 TEST_F(ShardRoleTest, StandbyReportsWhatItDropsToAHolderThatRemains) {
-  start_witness();
   first.accepts_connections = false;
   send_core_packets(second, 5);
   group.run_for(1200ms);
@@ -342,17 +336,10 @@ TEST_F(ShardRoleTest, TakeoverTimeIsIndependentOfTheSubscriberCount) {
   EXPECT_LE(measure_until_serving(second), standby::takeover_delay + 4 * GatewayGroup::step_duration);
 }
 
-TEST_F(ShardRoleTest, RemovalOfAFailedHolderAndStandbyLetsAnotherGatewayAcquire) {
+TEST_F(ShardRoleTest, ThirdGatewayReadsTheLedgerIfTheHolderFailsWithItsStandby) {
   GatewayGroup::Node& third = group.start_gateway(3);
   first.is_paused = second.is_paused = true;
-  group.run_for(5s);
-  EXPECT_NE(third.gateway->get_role_name(ShardId{1}), "holder");
-  for (const GatewayId id : {GatewayId{1}, GatewayId{2}}) {
-    group.store.apply_transaction({.writes = {{make_gateway_key(id), std::nullopt}}});
-  }
-  // A removed gateway may only be paused, so its confirmation must expire first.
-  EXPECT_THAT(measure_until_serving(third) - route_proof_duration,
-              testing::AllOf(testing::Ge(0ms), testing::Lt(100ms)));
+  EXPECT_THAT(measure_until_serving(third), testing::AllOf(testing::Ge(standby::takeover_delay), testing::Lt(1200ms)));
   EXPECT_EQ(group.read_shard().source(), ledger::ShardRecord::LEDGER);
 }
 
@@ -407,7 +394,6 @@ TEST_F(ShardRoleTest, StandbyNeverAnnouncesALongerPrefixThanTheHolder) {
 }
 
 TEST_F(ShardRoleTest, PreviousHolderForwardsLatePacketsForARoutedPrefix) {
-  start_witness();
   ledger::BundleRecord record = make_subscriber(first_pool_address);
   record.add_routed_prefixes("203.0.113.0/28");
   group.write_subscriber(BundleId{1}, record);

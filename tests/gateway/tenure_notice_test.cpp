@@ -29,7 +29,7 @@ TEST_F(TenureNoticeTest, ServerWithoutTheLedgerVotesForTheSuccessor) {
   pause_first_host();
   group.run_for(1s);
   EXPECT_EQ(get_standby_role(), "holder");
-  EXPECT_THAT(group.read_shard().witness_ids(), testing::ElementsAre(2, 3));
+  EXPECT_EQ(group.read_shard().lease_fallback(), ledger::FALLBACK_NONE);
 }
 
 TEST_F(TenureNoticeTest, ReplacedHolderWithoutTheLedgerRegainsNoVote) {

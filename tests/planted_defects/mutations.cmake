@@ -60,7 +60,7 @@ mutate(server/request_router.cpp ">= timing::min_reported_stall"
 
 mutate(server/handshaker.cpp "++refusals_[reason];" "if (is_planted(Defect::refusal_not_sent)) { return; } @")
 
-mutate(gateway/shard/standby_role.cpp "silence_start + standby::lease_duration"
+mutate(gateway/shard/standby_role.cpp "std::max(silence_start"
   "@ + (is_planted(Defect::slow_takeover) ? 1200ms : 0ms) + (is_planted(Defect::very_slow_takeover) ? 2700ms : 0ms)")
 
 mutate(gateway/counters/fence_report.cpp "output.set_delivered_bytes(counts.delivered_bytes);"

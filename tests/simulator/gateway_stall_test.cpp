@@ -19,12 +19,14 @@ TEST(GatewayStallTest, ResentBacklogSurvivesASlowdownOfTheFastChannel) {
 }
 
 // A restarted server cannot vote before it has read the ledger, so the lease needs the standby.
-TEST(PausedStandbyTest, RestoresTheLeaseInALedgerOutage) {
+// The restarted server cannot vote, so the lease needs both others.
+TEST(PausedWitnessTest, RestoresTheLeaseInALedgerOutage) {
   SimulationPlan plan = make_test_plan(3, 1, 14s);
   prefer_first_server(plan);
   add_fault(plan, FaultKind::ledger_stop, 2s, 9s);
-  add_fault(plan, FaultKind::server_crash, 3s, 5ms, {1, 2});
-  add_fault(plan, FaultKind::gateway_pause, 4s, 1300ms).gateway_index = 1;
+  add_fault(plan, FaultKind::server_crash, 3s, 5ms, {1});
+  add_fault(plan, FaultKind::gateway_crash, 3s, 8s).gateway_index = 1;
+  add_fault(plan, FaultKind::server_pause, 4s, 1300ms, {2});
   EXPECT_LT(run_and_expect_pass(plan)["longest_stall_ms"], 3000);
 }
 

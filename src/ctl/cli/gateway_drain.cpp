@@ -74,10 +74,8 @@ bool is_shard_holder(LedgerClient& client, GatewayId gateway_id) {
 }
 
 bool has_lease_with(const ledger::ShardRecord& shard, GatewayId gateway_id) {
-  const auto is_voter = [id = to_underlying(gateway_id)](const auto& lease) {
-    return lease.holder_id() == id || lease.standby_id() == id;
-  };
-  return is_voter(shard) || std::ranges::any_of(shard.earlier_leases(), is_voter);
+  const auto is_holder = [id = to_underlying(gateway_id)](const auto& lease) { return lease.holder_id() == id; };
+  return is_holder(shard) || std::ranges::any_of(shard.earlier_leases(), is_holder);
 }
 
 void declare_stopped(LedgerClient& client, const GroupRecords& group, GatewayId gateway_id) {
@@ -107,6 +105,7 @@ struct TakeoverProgress {
   std::set<ShardId> unserved_ids;
   bool has_running_gateway = false;
   bool is_awaiting_proof = false;
+  bool is_awaiting_votes = false;
   std::set<std::string> unproven_routers;
 };
 
@@ -121,6 +120,7 @@ TakeoverProgress query_takeovers(const Context& context, const GroupRecords& gro
     const management::GatewayStatus& status = response->gateway();
     progress.has_running_gateway = true;
     if (status.unproven_shard_count() > 0) progress.is_awaiting_proof = true;
+    if (status.unvoted_shard_count() > 0) progress.is_awaiting_votes = true;
     for (const auto& shard : status.shards()) progress.unserved_ids.erase(static_cast<ShardId>(shard.shard_id()));
     uint32_t router_index = 0;
     for (const management::PathStatus& path : status.paths()) {
@@ -138,16 +138,18 @@ size_t wait_for_takeovers(Context& context, GatewayId removed_id, const std::str
     const TakeoverProgress progress = query_takeovers(context, group, removed_id);
     const Duration duration = read_monotonic_clock() - start_time;
     if (progress.unserved_ids.empty() || !progress.has_running_gateway ||
-        (!progress.is_awaiting_proof && duration >= acquisition_timeout)) {
+        (!progress.is_awaiting_proof && !progress.is_awaiting_votes && duration >= acquisition_timeout)) {
       return progress.unserved_ids.size();
     }
     if (duration < removal_timeout) continue;
     const std::string routers =
         progress.unproven_routers.empty() ? "a router" : "router " + absl::StrJoin(progress.unproven_routers, " and ");
+    const std::string cause = progress.is_awaiting_votes ? "two thirds of their servers do not answer"
+                                                         : routers + " does not send them to another gateway";
     throw std::runtime_error(
-        fmt::format("removed {}, but {} shards wait because {} does not send them to another gateway, so it may still "
-                    "run. If its host is off, run `stackbondctl gateway remove --stopped {}`",
-                    name, progress.unserved_ids.size(), routers, to_underlying(removed_id)));
+        fmt::format("removed {}, but {} shards wait because {}, so it may still run. If its host is off, run "
+                    "`stackbondctl gateway remove --stopped {}`",
+                    name, progress.unserved_ids.size(), cause, to_underlying(removed_id)));
   }
 }
 

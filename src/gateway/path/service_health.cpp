@@ -23,8 +23,9 @@ void ServiceHealth::set_time(TimePoint now) {
   if (now - std::exchange(now_, now) > min_stall_duration) stall_end_time_ = now;
 }
 
-void ServiceHealth::update(bool has_quorum) {
-  if (!has_quorum) last_no_quorum_time_ = now_;
+void ServiceHealth::update(bool has_quorum, bool expects_trunks) {
+  if (!expects_trunks) trunk_time_ = now_;
+  (has_quorum ? last_quorum_time_ : last_no_quorum_time_) = now_;
   if (now_ < next_count_time_) return;
   next_count_time_ = now_ + trunk_count_interval;
   working_trunk_count_ = 0;
@@ -59,7 +60,7 @@ void ServiceHealth::record_trunk_message(StreamId stream_id, bool is_heartbeat) 
   const auto entry = is_heartbeat ? trunks_.try_emplace(stream_id, Trunk{now_, now_}).first : trunks_.find(stream_id);
   if (entry == trunks_.end()) return;
   Trunk& trunk = entry->second;
-  trunk.message_time = now_;
+  trunk_time_ = trunk.message_time = now_;
   if (!is_heartbeat) return;
   detect_lateness(stream_id, trunk);
   trunk.heartbeat_time = now_;

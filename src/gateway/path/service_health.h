@@ -17,7 +17,8 @@ class ServiceHealth {
 
   // Call it with the time of every input and poll.
   void set_time(TimePoint now);
-  void update(bool has_quorum);
+  // `expects_trunks` means that a member with workers answers this thread.
+  void update(bool has_quorum, bool expects_trunks);
   // Every worker has a trunk to every thread. It sends a heartbeat only after the previous one was answered, so a trunk
   // that is slow in either direction has long gaps between them.
   void record_trunk_message(StreamId stream_id, bool is_heartbeat);
@@ -35,12 +36,16 @@ class ServiceHealth {
   [[nodiscard]] Duration measure_silence(TimePoint last_time) const;
   // A packet that the thread has read before this time may have waited during that stall.
   [[nodiscard]] TimePoint get_stale_packet_time() const { return stall_end_time_ + timing::heartbeat_interval; }
+  // Returns whether the ledger has been missing for so long that any other client would have noticed its failure too.
+  [[nodiscard]] bool has_lost_ledger() const { return now_ - last_quorum_time_ >= timing::commit_timeout / 2; }
   [[nodiscard]] TimePoint get_last_no_quorum_time() const { return last_no_quorum_time_; }
 
   // Returns the number of trunks that are not silent, and that loss has not delayed recently.
   [[nodiscard]] uint32_t get_working_trunk_count() const { return working_trunk_count_; }
   // Returns its minimum over the last seconds. After a fault of the servers, trunks recover at different times.
   [[nodiscard]] uint32_t get_steady_trunk_count() const { return std::min(minimum_counts_[0], minimum_counts_[1]); }
+  // Returns for how long no trunk has reached this thread, although it reaches the servers.
+  [[nodiscard]] Duration measure_trunk_absence() const { return measure_silence(trunk_time_); }
   [[nodiscard]] bool has_late_trunk() const;
   [[nodiscard]] bool is_held_down() const { return now_ < hold_down_end_time_; }
   // Returns the duration of the latest hold-down if that began before `time` and the next one would double it, or 0.
@@ -60,8 +65,11 @@ class ServiceHealth {
   const StreamTransport& streams_;
   TimePoint now_ = distant_past;
   TimePoint stall_end_time_ = distant_past;
+  TimePoint last_quorum_time_ = distant_past;
   TimePoint last_no_quorum_time_ = distant_past;
   std::map<StreamId, Trunk> trunks_;
+  // When a trunk last had a message, or none was expected.
+  TimePoint trunk_time_ = distant_past;
   // The latest late_time.
   TimePoint late_time_ = distant_past;
   uint32_t working_trunk_count_ = 0;

@@ -30,7 +30,7 @@ void list_earlier_leases(const ShardState& shard, ledger::ShardRecord& record) {
   if (shard.replicated_tenure == shard.record.get_tenure()) leases.Clear();
   ledger::ShardLease& latest = *leases.Add();
   latest.set_holder_id(previous.holder_id());
-  latest.set_standby_id(previous.standby_id());
+  latest.set_lease_fallback(previous.lease_fallback());
   *latest.mutable_witness_ids() = previous.witness_ids();
   const bool has_moved = previous.holder_id() == record.holder_id() && !previous.trunk_address().empty() &&
                          previous.trunk_address() != record.trunk_address();
@@ -89,11 +89,7 @@ void AcquiringRole::propose_tenure() {
   record.set_unobserved_ms(previous.unobserved_ms());
   // After an abort of a handover, the previous holder uses its lease again.
   list_earlier_leases(shard_, record);
-  if (shard_.context.directory.get_gateway_count() > 1) {
-    for (const ServerId id : shard_.context.witnesses.get_responsive_ids()) record.add_witness_ids(to_underlying(id));
-    // Nobody can replace a holder that is the only voter.
-    if (record.witness_ids().empty()) *record.mutable_witness_ids() = previous.witness_ids();
-  }
+  select_initial_voters(shard_.get_group_reach()).write_to(record);
   for (const uint32_t id : previous.stopped_gateway_ids()) {
     if (id != record.holder_id()) record.add_stopped_gateway_ids(id);
   }
@@ -168,38 +164,35 @@ TimePoint AcquiringRole::find_offer_time(uint32_t gateway_id) const {
   return offer != first_offer_times_.end() ? offer->second : no_deadline;
 }
 
-TimePoint AcquiringRole::find_stop_time(uint32_t gateway_id) const {
-  return gateway_id == to_underlying(shard_.get_self_id()) ? shard_.last_grant_time : find_offer_time(gateway_id);
-}
-
-bool AcquiringRole::is_removed(uint32_t gateway_id) const {
-  return shard_.is_directory_current() && !shard_.context.directory.is_registered(static_cast<GatewayId>(gateway_id));
-}
-
-TimePoint AcquiringRole::find_quorum_grant_time(const ledger::ShardLease& lease, TimePoint standby_time) const {
-  return find_quorum_time(lease, standby_time, [this](ServerId id) { return shard_.get_vote(id).earlier_grant_time; });
-}
-
 // Another process with this gateway's identifier counts as removed.
-TimePoint AcquiringRole::assume_last_grant_time(const ledger::ShardLease& lease) const {
-  if (is_removed(lease.holder_id()) || lease.holder_id() == to_underlying(shard_.get_self_id())) return commit_time_;
-  return is_removed(lease.standby_id()) ? find_quorum_grant_time(lease, commit_time_) : no_deadline;
+bool AcquiringRole::is_removed(uint32_t gateway_id) const {
+  return gateway_id == to_underlying(shard_.get_self_id()) ||
+         (shard_.is_directory_current() && !shard_.context.directory.is_registered(static_cast<GatewayId>(gateway_id)));
+}
+
+TimePoint AcquiringRole::find_witness_grant_time(const ledger::ShardLease& lease) const {
+  return find_quorum_time(lease, [this](ServerId id) { return shard_.get_vote(id).earlier_grant_time; });
+}
+
+TimePoint AcquiringRole::find_fallback_grant_time(const ledger::ShardLease& lease) const {
+  if (lease.lease_fallback() == ledger::FALLBACK_NONE) return distant_past;
+  if (lease.lease_fallback() == ledger::FALLBACK_LEDGER) return commit_time_;
+  return has_route_proof_ && is_removed(lease.holder_id()) ? commit_time_ : no_deadline;
 }
 
 TimePoint AcquiringRole::find_last_grant_time(const ledger::ShardLease& lease) const {
-  const TimePoint known_time =
-      std::min(find_quorum_grant_time(lease, find_stop_time(lease.standby_id())), find_offer_time(lease.holder_id()));
-  if (known_time != no_deadline) return known_time;
   const auto& stopped_ids = shard_.record.get_record().stopped_gateway_ids();
-  const uint32_t removed_id = is_removed(lease.holder_id()) ? lease.holder_id() : lease.standby_id();
-  const bool is_declared_stopped = std::ranges::find(stopped_ids, removed_id) != stopped_ids.end();
-  return has_route_proof_ || is_declared_stopped ? assume_last_grant_time(lease) : no_deadline;
+  const bool is_declared_stopped =
+      std::ranges::count(stopped_ids, lease.holder_id()) > 0 && is_removed(lease.holder_id());
+  return std::min({std::max(find_witness_grant_time(lease), find_fallback_grant_time(lease)),
+                   find_offer_time(lease.holder_id()), is_declared_stopped ? commit_time_ : no_deadline});
 }
 
-bool AcquiringRole::is_awaiting_route_proof() const {
+bool AcquiringRole::is_awaiting_removed_holder(GrantTimeFunction find_grant_time) const {
   return phase_ == Phase::settling && !predecessor_ &&
-         std::ranges::any_of(shard_.record.get_record().earlier_leases(), [this](const ledger::ShardLease& lease) {
-           return find_last_grant_time(lease) == no_deadline && assume_last_grant_time(lease) != no_deadline;
+         std::ranges::any_of(shard_.record.get_record().earlier_leases(), [&](const ledger::ShardLease& lease) {
+           return is_removed(lease.holder_id()) && find_last_grant_time(lease) == no_deadline &&
+                  (this->*find_grant_time)(lease) == no_deadline;
          });
 }
 

@@ -7,7 +7,7 @@
 namespace stackbond {
 
 // This gateway commits a new tenure, brings the fence up to date, and waits for the end of the earlier holders'
-// leases. It grants no lease meanwhile.
+// leases.
 class AcquiringRole {
  public:
   // `predecessor` is the link over which the shard was handed over, or null.
@@ -24,8 +24,14 @@ class AcquiringRole {
   // Returns whether the tenure is known not to be, or no longer to be, the current one.
   [[nodiscard]] bool has_failed() const;
   [[nodiscard]] bool is_ready() const { return phase_ == Phase::ready; }
-  // Returns whether it waits for the routers to show that a removed gateway is gone (tenure_confirmation.h).
-  [[nodiscard]] bool is_awaiting_route_proof() const;
+  // Return whether it waits for the routers to show that a removed gateway is gone (tenure_confirmation.h), and for the
+  // witnesses of such a gateway.
+  [[nodiscard]] bool is_awaiting_route_proof() const {
+    return is_awaiting_removed_holder(&AcquiringRole::find_fallback_grant_time);
+  }
+  [[nodiscard]] bool is_awaiting_votes() const {
+    return is_awaiting_removed_holder(&AcquiringRole::find_witness_grant_time);
+  }
   // Returns whether no earlier holder forwards downstream packets any more.
   [[nodiscard]] bool has_exclusive_downstream() const {
     return is_committed() && shard_.context.now >= find_downstream_start_time();
@@ -43,19 +49,20 @@ class AcquiringRole {
  private:
   enum class Phase : uint8_t { committing, loading_accounts, awaiting_barrier, loading_notices, settling, ready };
 
+  using GrantTimeFunction = TimePoint (AcquiringRole::*)(const ledger::ShardLease&) const;
+
   void propose_tenure();
   // Gives the shard back to the previous holder if the commit takes too long. Returns when to call it again.
   TimePoint abort_slow_handover();
   void start_loading();
   void start_notice_delivery();
   [[nodiscard]] TimePoint find_offer_time(uint32_t gateway_id) const;
-  // Returns since when the gateway has neither used nor granted an earlier lease, or no_deadline if that is unknown.
-  [[nodiscard]] TimePoint find_stop_time(uint32_t gateway_id) const;
   [[nodiscard]] bool is_removed(uint32_t gateway_id) const;
-  // Both return no_deadline if it is unknown. The first assumes that the removed gateways stopped before the commit.
-  [[nodiscard]] TimePoint assume_last_grant_time(const ledger::ShardLease& lease) const;
+  // These three return an upper bound, which is no_deadline while none is known.
+  [[nodiscard]] TimePoint find_witness_grant_time(const ledger::ShardLease& lease) const;
+  [[nodiscard]] TimePoint find_fallback_grant_time(const ledger::ShardLease& lease) const;
   [[nodiscard]] TimePoint find_last_grant_time(const ledger::ShardLease& lease) const;
-  [[nodiscard]] TimePoint find_quorum_grant_time(const ledger::ShardLease& lease, TimePoint standby_time) const;
+  [[nodiscard]] bool is_awaiting_removed_holder(GrantTimeFunction find_grant_time) const;
   [[nodiscard]] bool has_every_route() const;
   // An earlier holder may have overtaken a packet that arrived here before the result, which is no_deadline while votes
   // are missing.
@@ -73,7 +80,7 @@ class AcquiringRole {
   Phase phase_ = Phase::committing;
   bool has_route_proof_ = false;
   TimePoint start_time_;
-  TimePoint commit_time_;
+  TimePoint commit_time_ = no_deadline;
   std::map<GatewayId, TimePoint> first_offer_times_;
 };
 

@@ -5,7 +5,7 @@
 
 namespace stackbond {
 
-// The standby's end of the connection to a shard's holder. It keeps the replica and grants the lease. After a handover
+// The standby's end of the connection to a shard's holder. It keeps the replica. After a handover
 // it tells the previous holder the result of the commit.
 class HolderLink {
  public:

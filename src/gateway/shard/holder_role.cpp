@@ -22,11 +22,6 @@ constexpr Duration standby_penalty_duration = 2 * return_delay;
 constexpr Duration standby_trial_duration = timing::stall_timeout;
 // A router may need 2 s for a new standby's route, which must then be stable. A holder with a working path can wait.
 constexpr Duration planned_path_trial_duration = 2s + timing::progress_timeout + standby::response_timeout;
-// Bounds the commits that servers cause by coming and going, while the lease does not depend on them.
-constexpr Duration min_witness_change_interval = timing::stall_timeout;
-// A holder that reaches few servers and no standby may have the fault itself. Another gateway takes over within this
-// time.
-constexpr Duration minority_timeout = 3 * standby::lease_duration;
 // A stall that is long enough for the watchdog to withdraw the routes leaves at most this much of the lease.
 constexpr Duration max_lease_after_route_withdrawal = 2 * timing::heartbeat_interval;
 // A queue shrinks by this many packets per poll. More would overflow a full trunk's queues or the core port, and none
@@ -43,21 +38,16 @@ HolderRole::HolderRole(ShardState& shard, Incarnation tenure, GatewayId previous
       context_(shard.context),
       tenure_(tenure),
       start_time_(context_.now),
+      lease_(shard, tenure),
       outages_(shard, previous_holder_id, has_outage),
       adequate_trunks_time_(context_.now) {
   shard.replicated_tenure = tenure;
   context_.forwarder.open_shard(shard.id, context_.now);
 }
 
-TimePoint HolderRole::get_lease_deadline() const {
-  if (shard_.record.get_tenure() != tenure_ || context_.is_stopping || is_superseded_) return distant_past;
-  return std::min(std::min(lease_start_, context_.now) + standby::lease_duration, shard_.confirmation.get_deadline());
-}
-
-// The first grants may arrive after the start, and a standby that grants has not seen a takeover.
+// The first grants may arrive after the start.
 bool HolderRole::may_be_replaced() const {
-  return context_.is_stopping ||
-         (context_.now >= std::max(get_lease_deadline(), start_time_ + standby::lease_duration) && !has_standby_vote());
+  return context_.is_stopping || context_.now >= std::max(get_lease_deadline(), start_time_ + standby::lease_duration);
 }
 
 // The standby may have queued packets during a stall of this thread. Only a later grant makes it drop them.
@@ -65,78 +55,21 @@ bool HolderRole::may_forward_downstream() const {
   const TimePoint stall_end_time = context_.health.get_stall_end_time();
   const bool is_lease_stale =
       stall_end_time > start_time_ && get_lease_deadline() <= stall_end_time + max_lease_after_route_withdrawal;
-  return !may_be_replaced() && (!is_lease_stale || has_standby_vote());
+  return !may_be_replaced() && (!is_lease_stale || has_standby_grant());
 }
 
-// The voters of a proposed record count too, because that commit may have applied.
-void HolderRole::update_lease() {
-  const ShardRecordCopy& record = shard_.record;
-  const std::tuple inputs(context_.witnesses.get_vote_version(), standby_grant_time_, record.get_revision(),
-                          record.is_committing());
-  if (std::exchange(lease_inputs_, inputs) == inputs) return;
-  lease_start_ = find_lease_start(record.get_record());
-  if (const auto& proposal = record.get_proposal()) lease_start_ = std::min(lease_start_, find_lease_start(*proposal));
-  // Without the ledger, an only voter learns from the servers that an operator has removed it.
-  if (lease_start_ == no_deadline && context_.witnesses.is_superseded(shard_.id, tenure_)) is_superseded_ = true;
-}
-
-TimePoint HolderRole::find_lease_start(const ledger::ShardRecord& record) const {
-  const bool has_grant = static_cast<GatewayId>(record.standby_id()) == granting_standby_id_;
-  return find_quorum_time(record, has_grant ? standby_grant_time_ : distant_past,
-                          [this](ServerId id) { return shard_.get_vote(id).grant_time; });
-}
-
-// Silent servers stop being voters, so that further failures still leave a quorum.
-void HolderRole::update_witnesses() {
+void HolderRole::update_voters() {
   const TimePoint now = context_.now;
-  if (context_.witnesses.get_responsive_ids().empty()) no_witness_time_ = now;
-  if (now < next_witness_check_time_ || shard_.record.is_committing() || !context_.store.has_quorum()) return;
-  next_witness_check_time_ = now + standby::heartbeat_interval;
-  if (context_.health.measure_silence(start_time_) < timing::silence_timeout || allow_takeover()) return;
+  if (now < next_voter_check_time_ || shard_.record.is_committing() || !context_.store.has_quorum()) return;
+  next_voter_check_time_ = now + standby::heartbeat_interval;
+  if (context_.health.measure_silence(start_time_) < timing::silence_timeout) return;
+  // Such a holder asks no witness for a lease, and the ledger's vote would only delay its successor.
+  if (is_unreachable() || context_.witnesses.lacks_primary_key()) return;
+  const std::optional<Voters> voters = lease_.plan_voters();
+  if (!voters) return;
   ledger::ShardRecord record = shard_.record.get_record();
-  record.clear_witness_ids();
-  const bool is_only_gateway = context_.directory.get_gateway_count() <= 1;
-  for (const ServerId id : context_.witnesses.get_responsive_ids()) {
-    if (!is_only_gateway && shard_.get_vote(id).tenure == tenure_) record.add_witness_ids(to_underlying(id));
-  }
-  if (std::ranges::equal(record.witness_ids(), shard_.record.get_record().witness_ids()) &&
-      record.earlier_leases().empty())
-    return;
-  if (record.witness_ids().empty() && !has_standby_vote() && !is_only_gateway) return;
-  if (has_responsive_quorum()) {
-    const bool is_addition = record.witness_ids_size() > shard_.record.get_record().witness_ids_size();
-    if (!is_addition && now < witness_change_time_ + min_witness_change_interval) return;
-  } else if (!has_standby_vote() &&
-             context_.health.measure_silence(std::max(lease_start_, start_time_)) < minority_timeout) {
-    return;
-  }
-  witness_change_time_ = now;
+  voters->write_to(record);
   commit_voters(std::move(record));
-}
-
-// A recent quorum does not show that this holder is still reachable: a closed connection leaves recent grants, and
-// voters can be removed one at a time. A successor must reach the voters, so the active servers become the witnesses.
-bool HolderRole::allow_takeover() {
-  const std::set<ServerId>& active_ids = context_.directory.get_active_server_ids();
-  const std::vector<ServerId>& responsive_ids = context_.witnesses.get_responsive_ids();
-  const size_t reachable_count =
-      std::ranges::count_if(responsive_ids, [&](ServerId id) { return active_ids.contains(id); });
-  if (2 * reachable_count >= active_ids.size() || has_responsive_standby() ||
-      context_.directory.get_gateway_count() <= 1) {
-    minority_start_time_ = no_deadline;
-    return false;
-  }
-  minority_start_time_ = std::min(minority_start_time_, context_.now);
-  const Duration duration = context_.now - minority_start_time_;
-  // The other gateways may have failed too. An evicted server owns no bundle, so its vote is no reason to continue.
-  if (reachable_count > 0 && duration >= minority_timeout - timing::silence_timeout) return false;
-  if (duration >= timing::silence_timeout && !responsive_ids.empty() && has_responsive_quorum()) {
-    ledger::ShardRecord record = shard_.record.get_record();
-    record.clear_witness_ids();
-    for (const ServerId id : active_ids) record.add_witness_ids(to_underlying(id));
-    commit_voters(std::move(record));
-  }
-  return true;
 }
 
 // Packets that were accepted under the present voters must leave before other voters can end the lease.
@@ -148,16 +81,11 @@ void HolderRole::commit_voters(ledger::ShardRecord record) {
   shard_.record.commit_record(record);
 }
 
-bool HolderRole::has_standby_vote() const {
+bool HolderRole::has_standby_grant() const {
   return has_responsive_standby() && granting_standby_id_ == shard_.record.get_standby_id();
 }
 
-bool HolderRole::is_isolated() const {
-  return !has_standby_vote() && !context_.store.has_quorum() &&
-         std::max(lease_start_, start_time_) < context_.now - standby::lease_duration;
-}
-
-bool HolderRole::has_responsive_quorum() const { return lease_start_ >= context_.now - timing::silence_timeout; }
+bool HolderRole::is_isolated() const { return !context_.store.has_quorum() && may_be_replaced(); }
 
 TimePoint HolderRole::poll() {
   if (link_) standby_grant_time_ = std::max(standby_grant_time_, link_->get_lease_start());
@@ -165,13 +93,13 @@ TimePoint HolderRole::poll() {
                 context_.now - std::max(standby_grant_time_, link_->get_start_time()) > standby_link_timeout)) {
     close_link();
   }
-  update_lease();
+  lease_.update();
   TimePoint deadline = std::min(release_queued_packets(), shard_.quarantine.poll(context_.now));
   outages_.update(!may_be_replaced() || context_.is_stopping);
   if (!is_suspending()) {
     compare_trunks();
+    update_voters();
     update_standby();
-    update_witnesses();
     // The commit of the standby goes first.
     if (!shard_.record.is_committing() && (!link_ || shard_.record.may_have_standby())) outages_.commit_outages();
     deadline = std::min(deadline, shard_.counters.get_store().poll(shard_.record.get_revision()));
@@ -184,7 +112,7 @@ TimePoint HolderRole::poll() {
       start_handover(is_degraded ? "core path degraded" : planned_reason, planned_suspension_timeout);
     }
   }
-  update_lease();
+  lease_.update();
   context_.forwarder.set_lease_deadline(shard_.id, get_lease_deadline());
   return link_ ? std::min(deadline, link_->poll()) : deadline;
 }
@@ -272,10 +200,9 @@ bool HolderRole::accepts_draining_standby() const {
 bool HolderRole::is_unreachable() const {
   const ServiceHealth& health = context_.health;
   if (link_ || shard_.record.may_have_standby()) return false;
-  return health.measure_silence(context_.forwarder.get_last_trunk_message_time()) > timing::stall_timeout &&
+  return health.measure_trunk_absence() > timing::stall_timeout &&
          health.measure_silence(std::max(start_time_, standby_grant_time_)) > standby::lease_duration &&
-         context_.store.has_quorum() && context_.directory.get_gateway_count() > 1 &&
-         health.measure_silence(no_witness_time_) > timing::stall_timeout;
+         context_.store.has_quorum() && context_.directory.get_gateway_count() > 1;
 }
 
 void HolderRole::update_standby() {
@@ -329,7 +256,7 @@ bool HolderRole::should_remove_standby() const {
   // A broken connection alone is no reason: the standby connects again within response_timeout.
   const Duration silence = context_.now - standby_grant_time_;
   if (silence < standby::response_timeout) return false;
-  // The commit would wait for the ledger, and until then the vote of a standby that returns would not count.
+  // The commit would wait for the ledger, and could remove a standby that has long returned.
   if (!context_.store.has_quorum()) return false;
   // A holder whose trunks are silent or late too may be the one with the fault. Its commit could still apply, and
   // would leave the shard without a standby to take it.
@@ -342,7 +269,6 @@ bool HolderRole::should_remove_standby() const {
 }
 
 bool HolderRole::should_add_standby() const {
-  // Without a quorum the commit would wait, and the shard would depend on the lease meanwhile.
   if (!has_responsive_standby() || !link_->get_grant().has_complete_replica || !context_.store.has_quorum())
     return false;
   if (link_->get_standby_id() == removed_standby_id_ && context_.now < next_trial_time_) return false;
@@ -371,6 +297,7 @@ const char* HolderRole::detect_failure() {
   // A lossy link delays the grants too, and any other fault needs a current one to exclude a common cause.
   if (!has_ready_successor() || !(has_responsive_standby() || health.has_late_trunk())) return nullptr;
   const standby::Grant& standby = link_->get_grant();
+  if (may_be_replaced() && health.has_lost_ledger()) return "no lease and no ledger";
   const bool has_trunks = standby.working_trunk_count > 0 || health.get_working_trunk_count() == 0;
   if (context_.path.is_down() && standby.has_stable_path() && has_trunks) return "core path down";
   const bool has_path = standby.has_stable_path() || context_.path.is_down();

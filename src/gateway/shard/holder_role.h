@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "gateway/counters/outage_recorder.h"
+#include "gateway/shard/holder_lease.h"
 #include "gateway/shard/standby_link.h"
 
 namespace stackbond {
@@ -18,7 +19,8 @@ class HolderRole {
 
   [[nodiscard]] Incarnation get_tenure() const { return tenure_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
-  [[nodiscard]] TimePoint get_lease_deadline() const;
+  [[nodiscard]] TimePoint get_lease_deadline() const { return lease_.get_deadline(); }
+  [[nodiscard]] bool has_selected_voters() const { return lease_.has_selected_voters(); }
   [[nodiscard]] bool may_be_replaced() const;
   // Returns whether no trunk and no standby reaches this holder, although it reaches servers and the ledger.
   [[nodiscard]] bool is_unreachable() const;
@@ -38,11 +40,7 @@ class HolderRole {
   [[nodiscard]] bool may_forward_downstream() const;
   [[nodiscard]] bool is_awaiting_resumption() const;
   TimePoint release_queued_packets();
-  void update_lease();
-  [[nodiscard]] TimePoint find_lease_start(const ledger::ShardRecord& record) const;
-  void update_witnesses();
-  // Returns whether this holder lets its lease expire, because it reaches no standby and a minority of the servers.
-  bool allow_takeover();
+  void update_voters();
   void commit_voters(ledger::ShardRecord record);
   void compare_trunks();
   void update_standby();
@@ -56,9 +54,8 @@ class HolderRole {
   [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id) const;
   [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id, PathQuality path_quality) const;
   void close_link();
-  [[nodiscard]] bool has_responsive_quorum() const;
-  [[nodiscard]] bool has_standby_vote() const;
-  // Returns whether this holder has lost its lease, its standby and the ledger.
+  [[nodiscard]] bool has_standby_grant() const;
+  // Returns whether this holder has lost its lease and the ledger.
   [[nodiscard]] bool is_isolated() const;
   [[nodiscard]] bool has_responsive_standby() const;
   [[nodiscard]] bool has_working_standby() const;
@@ -74,21 +71,13 @@ class HolderRole {
   ShardContext& context_;
   Incarnation tenure_;
   TimePoint start_time_;
+  HolderLease lease_;
   OutageRecorder outages_;
   std::unique_ptr<StandbyLink> link_;
   // The latest grant of the gateway that `link_` leads or last led to.
   GatewayId granting_standby_id_{};
   TimePoint standby_grant_time_ = distant_past;
-  // It is no_deadline while this gateway is the only voter.
-  TimePoint lease_start_ = distant_past;
-  // A server reports that an only voter has been replaced.
-  bool is_superseded_ = false;
-  // What `lease_start_` was computed from: the votes, the standby's grant, the record and a proposal.
-  std::tuple<uint64_t, TimePoint, Revision, bool> lease_inputs_;
-  TimePoint next_witness_check_time_ = distant_past;
-  TimePoint witness_change_time_ = distant_past;
-  // Since when this holder has reached no standby and under half of the active servers.
-  TimePoint minority_start_time_ = no_deadline;
+  TimePoint next_voter_check_time_ = distant_past;
   // When this thread last did not have far fewer working trunks than the standby, and when the standby last did.
   TimePoint adequate_trunks_time_;
   TimePoint poor_standby_trunks_time_ = distant_past;
@@ -102,8 +91,6 @@ class HolderRole {
   TimePoint capable_standby_time_ = start_time_;
   // A standby that was removed for that lack can return from this time on.
   TimePoint next_trial_time_ = distant_past;
-  // When no server last answered this thread.
-  TimePoint no_witness_time_ = distant_past;
   // The latest commit that only tested the ledger.
   TimePoint test_commit_time_ = distant_past;
   bool is_suspending_ = false;

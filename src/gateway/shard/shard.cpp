@@ -87,11 +87,14 @@ void Shard::follow_ledger() {
 void Shard::follow_votes() {
   const uint64_t version = context_.witnesses.get_vote_version();
   if (std::exchange(followed_vote_version_, version) == version) return;
-  state_.holder_silence_time = is_named_holder() || !context_.witnesses.has_silence_report()
-                                   ? no_deadline
-                                   : find_quorum_time(state_.record.get_record(), no_deadline, [this](ServerId id) {
-                                       return state_.get_vote(id).silence_report_time;
-                                     });
+  state_.holder_silence_time = no_deadline;
+  if (is_named_holder() || !context_.witnesses.has_silence_report()) return;
+  // With a majority of all members, no two gateways can replace each other in turn.
+  std::vector<TimePoint> times;
+  for (const ServerId id : context_.directory.get_member_ids())
+    times.push_back(state_.get_vote(id).silence_report_time);
+  std::ranges::sort(times);
+  if (!times.empty()) state_.holder_silence_time = times[times.size() / 2];
 }
 
 // A takeover can also replace a holder whose handover has not arrived. The commit of an aborted handover can replace
@@ -146,11 +149,9 @@ TimePoint Shard::plan_acquisition() const {
   const ShardRecordCopy& record = state_.record;
   const bool can_be_taken_over = record.get_record().is_takeover_allowed() && record.get_standby_id() != GatewayId{};
   if (is_named_holder()) return context_.now + (can_be_taken_over ? restart_delay : 0s);
-  // Without enough votes, only the removal of the holder and the standby lets another gateway acquire the shard.
-  if (!directory.is_registered(state_.get_self_id()) || directory.is_registered(record.get_holder_id()) ||
-      (can_be_taken_over && directory.is_registered(record.get_standby_id()))) {
+  // Without enough votes, only the removal of the holder lets another gateway acquire the shard.
+  if (!directory.is_registered(state_.get_self_id()) || directory.is_registered(record.get_holder_id()))
     return no_deadline;
-  }
   const GatewayId home_id = state_.placement.home_id;
   const bool awaits_home = record.get_revision() == 0 && home_id != GatewayId{} && !directory.is_registered(home_id);
   const auto rank = static_cast<int>(directory.get_rank(state_.id, state_.get_self_id()));
@@ -461,6 +462,9 @@ void Shard::add_status(management::GatewayStatus& status) const {
       }
     }
   }
+  if (const auto* acquiring = std::get_if<AcquiringRole>(&role_);
+      acquiring != nullptr && acquiring->is_awaiting_votes())
+    status.set_unvoted_shard_count(status.unvoted_shard_count() + 1);
   if (is_forwarding()) status.set_forwarded_shard_count(status.forwarded_shard_count() + 1);
   if (!is_serving()) return;
   const GatewayId standby_id = state_.record.get_standby_id();
@@ -471,11 +475,13 @@ void Shard::add_status(management::GatewayStatus& status) const {
   shard.set_takeover_number(served_takeover_number_);
   shard.set_standby_id(to_underlying(standby_id));
   *shard.mutable_witness_ids() = state_.record.get_record().witness_ids();
+  shard.set_lease_fallback(state_.record.get_record().lease_fallback());
   shard.set_is_takeover_allowed(state_.record.get_record().is_takeover_allowed());
   shard.set_unattributed_packets(state_.counters.get_store().get_unattributed_count());
   shard.set_is_standby_on_same_host(directory.share_host(state_.get_self_id(), standby_id));
   context_.path.fill_status(state_.id, shard);
-  shard.set_has_preferred_gateways(directory.get_rank(state_.id, state_.get_self_id()) == 0 &&
+  shard.set_has_preferred_gateways(std::get<HolderRole>(role_).has_selected_voters() &&
+                                   directory.get_rank(state_.id, state_.get_self_id()) == 0 &&
                                    (directory.get_gateway_count() == 1 || state_.get_standby_rank(standby_id) == 0));
 }
 

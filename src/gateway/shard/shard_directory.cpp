@@ -28,7 +28,9 @@ void ShardDirectory::apply_group_update(const WatchUpdate& update) {
   if (update.is_snapshot) {
     gateways_.clear();
     server_addresses_.clear();
-    active_server_ids_.clear();
+    server_ids_.clear();
+    member_ids_.clear();
+    worker_server_ids_.clear();
     is_drained_ = false;
   }
   for (const KeyValue& entry : update.entries) {
@@ -48,11 +50,17 @@ void ShardDirectory::apply_group_update(const WatchUpdate& update) {
 
 void ShardDirectory::apply_member(ServerId server_id, const KeyValue& entry) {
   server_addresses_.erase(server_id);
-  active_server_ids_.erase(server_id);
+  std::erase(server_ids_, server_id);
+  std::erase(member_ids_, server_id);
+  worker_server_ids_.erase(server_id);
   ledger::MemberRecord record;
   if (!record.ParseFromString(entry.value) || record.has_left()) return;
-  if (const auto address = SocketAddress::parse(record.control_address())) server_addresses_[server_id] = *address;
-  if (server_addresses_.contains(server_id) && !record.is_evicted()) active_server_ids_.insert(server_id);
+  const std::optional<SocketAddress> address = SocketAddress::parse(record.control_address());
+  if (!address) return;
+  server_addresses_[server_id] = *address;
+  if (record.worker_count() > 0) worker_server_ids_.insert(server_id);
+  server_ids_.insert(std::ranges::lower_bound(server_ids_, server_id), server_id);
+  if (!record.is_evicted()) member_ids_.insert(std::ranges::lower_bound(member_ids_, server_id), server_id);
 }
 
 void ShardDirectory::apply_pool_update(const WatchUpdate& update) {

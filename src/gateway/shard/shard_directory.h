@@ -39,8 +39,10 @@ class ShardDirectory {
   [[nodiscard]] bool share_host(GatewayId first_id, GatewayId second_id) const;
   // Returns the control address of each server that has not left the group.
   [[nodiscard]] const std::map<ServerId, SocketAddress>& get_server_addresses() const { return server_addresses_; }
-  // Returns those of them that are not evicted.
-  [[nodiscard]] const std::set<ServerId>& get_active_server_ids() const { return active_server_ids_; }
+  // Return those servers, and the ones among them that are not evicted, in ascending order.
+  [[nodiscard]] const std::vector<ServerId>& get_server_ids() const { return server_ids_; }
+  [[nodiscard]] const std::vector<ServerId>& get_member_ids() const { return member_ids_; }
+  [[nodiscard]] bool has_workers(ServerId server_id) const { return worker_server_ids_.contains(server_id); }
 
   // Returns the index of `gateway_id` in the shard's ranking, or its size for an unknown gateway.
   [[nodiscard]] size_t get_rank(ShardId shard_id, GatewayId gateway_id) const;
@@ -57,7 +59,9 @@ class ShardDirectory {
   GatewayId self_id_;
   std::map<GatewayId, GatewayDescription> gateways_;
   std::map<ServerId, SocketAddress> server_addresses_;
-  std::set<ServerId> active_server_ids_;
+  std::vector<ServerId> server_ids_;
+  std::vector<ServerId> member_ids_;
+  std::set<ServerId> worker_server_ids_;
   // By the index in the key. A pool is never removed or changed.
   std::map<uint32_t, ledger::PoolRecord> pools_;
   std::map<ShardId, Entry> shards_;

@@ -44,8 +44,11 @@ struct ShardState {
     if (quality == PathQuality::none) return is_vacant ? offer_time + timing::stall_timeout : no_deadline;
     return is_vacant || (record.get_record().is_standby_unfit() && outranks_named_standby()) ? offer_time : no_deadline;
   }
-  // A draining gateway replaces a silent holder only after every other gateway could have.
-  [[nodiscard]] Duration get_drain_delay() const { return context.is_draining ? 2 * standby::lease_duration : 0s; }
+  // A gateway that drains or has no trunk replaces a silent holder only after every other gateway could have.
+  [[nodiscard]] Duration get_drain_delay() const {
+    if (context.is_draining) return 2 * standby::lease_duration;
+    return context.health.measure_trunk_absence() >= standby::response_timeout ? standby::lease_duration : 0s;
+  }
   [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id) const {
     return context.directory.get_standby_rank(id, record.get_holder_id(), gateway_id);
   }
@@ -53,6 +56,10 @@ struct ShardState {
   [[nodiscard]] bool is_directory_current() const { return placement.record.revision >= record.get_revision(); }
   [[nodiscard]] WitnessLinks::Vote get_vote(ServerId server_id) const {
     return context.witnesses.get_vote(server_id, id, record.get_tenure());
+  }
+  [[nodiscard]] GroupReach get_group_reach() const {
+    return {context.directory.get_server_ids(), context.directory.get_member_ids(),
+            context.witnesses.get_responsive_ids(), context.directory.get_gateway_count()};
   }
   void start_reading_notices() {
     if (!notices) notices.emplace(context.store, id, placement.blocks);
@@ -79,9 +86,10 @@ struct ShardState {
     Incarnation proposed_tenure{};
     Incarnation resumed_tenure{};
   } aborted_handover;
-  // An earlier process of this gateway may have granted a lease just before this one started.
+  // When this gateway last answered a heartbeat of the holder. An earlier process may have just before this one
+  // started.
   TimePoint last_grant_time = context.now;
-  // When the holder last refused an offer, and since when half of its voters have reported it as silent.
+  // When the holder last refused an offer, and since when most members have reported it as silent.
   TimePoint last_refusal_time = distant_past;
   TimePoint holder_silence_time = no_deadline;
   // Until then, every packet from the core is counted or within an outage of the record. distant_past means unknown.

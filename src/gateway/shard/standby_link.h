@@ -4,7 +4,7 @@
 
 namespace stackbond {
 
-// The holder's end of the connection to a shard's standby. It replicates the fence and renews the lease. After
+// The holder's end of the connection to a shard's standby. It replicates the fence. After
 // hand_over() it receives the result of the standby's commit.
 class StandbyLink {
  public:

@@ -16,8 +16,8 @@ inline constexpr size_t max_replication_batch_size = 2048;
 inline constexpr int max_unanswered_heartbeat_count = 4;
 // After so much silence, the holder removes its standby from the record and the standby prepares a takeover.
 inline constexpr Duration response_timeout = max_unanswered_heartbeat_count * heartbeat_interval;
-// The holder may write to the core until this long after it sent heartbeats that most voters have answered. The second
-// term is for the commit that removes failed voters.
+// The holder may write to the core until this long after it asked for the grants of its lease. The second term is for
+// the commit that lets the ledger replace failed witnesses.
 inline constexpr Duration lease_duration = response_timeout + timing::progress_timeout;
 // A packet that has passed the deadline filter reaches the core within this time.
 inline constexpr Duration core_port_delay = 30ms;
@@ -48,7 +48,8 @@ struct Offer {
   STACKBOND_FIELDS(shard_id, gateway_id, tenure, path_quality);
 };
 
-// The standby's vote for a lease. The last five fields are from its PathMonitor and its ServiceHealth.
+// The answer to a Heartbeat: the standby has not begun a takeover. The last five fields are from its PathMonitor and
+// its ServiceHealth.
 struct Grant {
   // That of the answered Heartbeat.
   uint64_t send_time = 0;

@@ -49,7 +49,8 @@ void StandbyRole::probe_ledger() {
   }
 }
 
-// The commit overlaps with the rest of the lease, for which AcquiringRole waits.
+// The commit overlaps with the rest of the lease, for which AcquiringRole waits. If the ledger votes, that wait begins
+// only with the commit.
 TimePoint StandbyRole::get_takeover_time() const {
   const ShardContext& context = shard_.context;
   if (!shard_.record.get_record().is_takeover_allowed() || !context.store.has_quorum()) return no_deadline;
@@ -64,20 +65,15 @@ TimePoint StandbyRole::get_takeover_time() const {
         silence_start, shard_.last_grant_time + (shard_.replicated_tenure == tenure_ ? 0s : delay_without_replica));
   }
   if (silence_start == no_deadline) return no_deadline;
-  return std::max(silence_start + standby::lease_duration, context.health.get_stall_end_time() + stall_recovery_time);
+  const bool is_ledger_voter = shard_.record.get_record().lease_fallback() == ledger::FALLBACK_LEDGER;
+  return std::max(silence_start + (is_ledger_voter ? timing::progress_timeout : standby::lease_duration),
+                  context.health.get_stall_end_time() + stall_recovery_time);
 }
 
-// Otherwise the commit would stop a holder that may be working, and its successor could not start.
-bool StandbyRole::can_reach_voters() const {
-  const std::vector<ServerId>& ids = shard_.context.witnesses.get_responsive_ids();
-  const auto to_time = [](bool is_reachable) { return is_reachable ? distant_past : no_deadline; };
-  return find_quorum_time(shard_.record.get_record(), to_time(shard_.is_named_standby()),
-                          [&](ServerId id) { return to_time(std::ranges::binary_search(ids, id)); }) != no_deadline;
-}
-
+// Without the votes, the commit would stop a holder that may be working, and its successor could not start.
 bool StandbyRole::is_takeover_due() const {
   return has_reached_ledger_ && shard_.context.now >= get_takeover_time() && !shard_.record.is_committing() &&
-         can_reach_voters();
+         can_take_over(Voters::from_record(shard_.record.get_record()), shard_.get_group_reach());
 }
 
 bool StandbyRole::is_obsolete() const {

@@ -27,7 +27,6 @@ class StandbyRole {
  private:
   [[nodiscard]] TimePoint get_takeover_time() const;
   [[nodiscard]] TimePoint get_offer_time() const;
-  [[nodiscard]] bool can_reach_voters() const;
   void probe_ledger();
 
   ShardState& shard_;

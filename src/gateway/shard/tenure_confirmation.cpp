@@ -16,7 +16,7 @@ static_assert(confirmation_duration + confirmation_duration / 25 + standby::core
 
 void TenureConfirmation::start_tenure(Incarnation tenure) {
   tenure_ = tenure;
-  confirmation_time_ = context_.now;
+  confirmation_time_ = read_time_ = context_.now;
   record_read_.reset();
 }
 
@@ -28,7 +28,12 @@ void TenureConfirmation::poll() {
       confirmation_time_ = std::max(confirmation_time_, returns.last_time);
   }
   if (has_read_result_) record_read_.reset();
-  if (!record_read_ && record_.get_tenure() == tenure_ && context_.now >= confirmation_time_ + record_read_delay)
+  if (record_read_ || record_.get_tenure() != tenure_) return;
+  const std::optional<ledger::ShardRecord>& proposal = record_.get_proposal();
+  const bool is_ledger_voter = record_.get_record().lease_fallback() == ledger::FALLBACK_LEDGER ||
+                               (proposal && proposal->lease_fallback() == ledger::FALLBACK_LEDGER);
+  if (context_.now >=
+      (is_ledger_voter ? read_time_ + witness::heartbeat_interval : confirmation_time_ + record_read_delay))
     read_record();
 }
 
@@ -40,8 +45,10 @@ void TenureConfirmation::read_record() {
     for (const KeyValue& entry : update.entries) {
       if (entry.key == key) record_.apply_entry(entry);
     }
-    if (record_.get_tenure() == tenure_) confirmation_time_ = std::max(confirmation_time_, start_time);
     has_read_result_ = true;
+    if (record_.get_tenure() != tenure_) return;
+    confirmation_time_ = std::max(confirmation_time_, start_time);
+    read_time_ = start_time;
   });
 }
 

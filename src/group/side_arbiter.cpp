@@ -1,0 +1,58 @@
+#include "group/side_arbiter.h"
+
+#include "ledger/keys.h"
+
+namespace stackbond {
+namespace {
+
+// Both the time for an answer and the pause after one. A side whose peers fail thus serves within the resume limit.
+constexpr Duration challenge_interval = 2 * timing::silence_timeout;
+
+}  // namespace
+
+SideArbiter::SideArbiter(ControlContext& context, const Directory& directory, const Membership& membership,
+                         const FailureDetector& failure_detector, const SocketAddress& control_address)
+    : context_(context),
+      directory_(directory),
+      membership_(membership),
+      failure_detector_(failure_detector),
+      control_address_(control_address),
+      change_time_(context.now) {
+  context.start_watch(std::string(challenge_prefix), [this](const WatchUpdate& update) {
+    const Revision revision = update.entries.empty() ? 0 : update.entries.back().revision;
+    if (std::exchange(revision_, revision) != revision) change_time_ = context_.now;
+  });
+}
+
+void SideArbiter::poll(bool is_healthy) {
+  if (is_committing_ || !is_healthy || !context_.has_quorum()) return;
+  if (revision_ == 0) {
+    if (!is_separated() || context_.now < change_time_ + challenge_interval) return;
+    change_time_ = context_.now;
+    commit_challenge(std::to_string(to_underlying(context_.self_id)));
+  } else if (membership_.is_established() && context_.reaches_gateway && answered_revision_ != revision_) {
+    answered_revision_ = revision_;
+    commit_challenge(std::nullopt);
+  }
+}
+
+bool SideArbiter::permits_registration() const {
+  return !is_separated() || (revision_ != 0 && context_.now >= change_time_ + challenge_interval);
+}
+
+// The members answer heartbeats at the address of the record.
+bool SideArbiter::is_separated() const {
+  const Member* self = directory_.find_member(context_.self_id);
+  return self != nullptr && !self->is_active() && !self->record.has_left() &&
+         self->control_address == control_address_ && !membership_.is_member() &&
+         !failure_detector_.reaches_half_of_members();
+}
+
+void SideArbiter::commit_challenge(std::optional<std::string> value) {
+  is_committing_ = true;
+  const std::string key(challenge_key);
+  context_.commit_transaction({{{key, revision_}}, {{key, std::move(value)}}},
+                              [this](const TransactionResult& /*result*/) { is_committing_ = false; });
+}
+
+}  // namespace stackbond
