@@ -55,4 +55,4 @@ The checker is too strict in 761001570. Counts cannot tell packets apart, so aft
 | `early_skip`, upstream | 901031235 (1), 901045585 (8) |
 
 All of these, and those of the tables above, were traced later: [term_starts.md](term_starts.md), [counts_across_restarts.md](counts_across_restarts.md), and in `bugs/counters/` the
-late row, the stopping holder and the checker's excuses. 840000847 and 840001683 no longer failed at 9247cb1a.
+late row, the stopping holder and the checker's excuses. 840000847 and 840001683 no longer failed at 9247cb1a, and two new seeds showed their kind.

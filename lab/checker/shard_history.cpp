@@ -229,6 +229,12 @@ LossExcuses::LossExcuses(const DeploymentHistory& history, ShardId shard, std::s
       const bool is_detected = failure.get_length() >= detection_time;
       std::ranges::copy(is_detected ? intersect_intervals({&interval, 1}, reported) : std::vector{interval},
                         std::back_inserter(intervals.link_failures));
+      // Another fault can stop the probes before they have found a dead hash bucket.
+      const Duration detection_end = std::min(failure.end, failure.begin + detection_time);
+      for (const Interval& fault : select_intervals(history.gateway_faults, gateway)) {
+        if (detection_time > min_link_detection_time && fault.begin > failure.begin && fault.begin < detection_end)
+          intervals.link_failures.push_back({interval.begin, fault.begin});
+      }
     }
   }
 }

@@ -10,6 +10,8 @@ namespace stackbond {
 
 Directory::Directory(ControlContext& context) {
   context.start_watch(std::string(group_prefix), [this](const WatchUpdate& update) { handle_update(update); });
+  context.start_watch(std::string(pool_prefix),
+                      [this](const WatchUpdate& update) { settings_.apply_update(pool_prefix, update); });
 }
 
 const Member* Directory::find_member(ServerId server_id) const {

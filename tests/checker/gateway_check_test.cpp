@@ -125,6 +125,16 @@ TEST_F(GatewayCheck, ExcusesALinkFailureWithinAShortPauseOnlyIfTheRecordCountsTh
   EXPECT_EQ(check_events({.lost_count = 1}), one_uncounted);
 }
 
+TEST_F(GatewayCheck, ExcusesADeadHashBucketBeforeAFaultThatPreventsItsDetection) {
+  events_.push_back({10s, 0, CoreLinkFailed{14s, GatewayId{1}, /*detection_time=*/1500ms}});
+  events_.push_back({11500ms, 0, GatewayFaulted{14s, GatewayId{1}}});
+  list_outage(11400ms);
+  EXPECT_EQ(check_events({.lost_count = 1}), one_uncounted);
+  events_.push_back({11400ms, 0, GatewayFaulted{14s, GatewayId{1}}});
+  EXPECT_EQ(check_events({.lost_count = 1}), Violations{});
+  EXPECT_EQ(check_events(), one_uncounted);
+}
+
 // Packets 0 and 1 wait in the owner's queue. Packet 2, which no copy of the holder has, overtakes them.
 TEST_F(GatewayCheck, ExcusesOneQueuedPacketForEachUncopiedDeliveryInAnExtendedOutage) {
   std::erase_if(events_, [](const Event& event) { return std::holds_alternative<PacketOffered>(event.data); });

@@ -1,5 +1,9 @@
 #include <fmt/format.h>
 
+#include <atomic>
+#include <filesystem>
+#include <thread>
+
 #include "gateway/daemon/core_address_watcher.h"
 #include "ledger/keys.h"
 #include "tests/core_port/routed_port_suite.h"
@@ -156,6 +160,27 @@ TEST_F(IpLinkTest, ReplacesAQdiscThatDropsAcceptedPackets) {
   // Each drop of the qdisc was reported.
   EXPECT_GT(failed_count, 0);
   run_tc(fmt::format("-s qdisc show dev eth0 root | grep -q 'dropped {},'", failed_count));
+}
+
+// A known issue. A kernel with net.core.qdisc_max_burst reports success whenever it enqueues the packets of several
+// CPUs in one step.
+TEST_F(IpLinkTest, KernelHidesDropsOfAContendedQdisc) {
+  open_ports(make_config(LinkKind::ip));
+  lab::run_checked_command({"sh", "-c", "tc qdisc add dev eth0 root tbf rate 8bit burst 1600 limit 1600"}, &gateway_);
+  const Bytes packet = make_udp_packet("100.64.0.2:7", "198.18.0.1:9", 1000);
+  // The bucket and the queue have room for one packet each.
+  constexpr int max_accepted_count = 2;
+  std::atomic<int> written_count = 0;
+  const TimePoint deadline = read_monotonic_clock() + 10s;
+  const auto write_packets = [&](size_t thread_index) {
+    while (written_count <= max_accepted_count && read_monotonic_clock() < deadline)
+      written_count += write_packet(packet, {}, thread_index) == WriteResult::written ? 1 : 0;
+  };
+  std::jthread other_writer(write_packets, 1);
+  write_packets(0);
+  other_writer.join();
+  EXPECT_EQ(written_count > max_accepted_count, std::filesystem::exists("/proc/sys/net/core/qdisc_max_burst"))
+      << "If it is fixed, expect false and remove its documented row.";
 }
 
 TEST_F(IpLinkTest, ReportsARemovedFilterAndStopsWriting) {

@@ -264,7 +264,7 @@ class RandomHistory {
 
   ModelledCopy<management::RecordPage> copy_process(bool is_gateway, bool has_all_bundles) {
     model::State state{.group = state_.group, .last_id = restored_last_id_};
-    if (is_gateway) state.pools = state_.pools;
+    state.pools = state_.pools;
     std::vector<BundleId> ids;
     for (auto [id, subscriber] : state_.subscribers) {
       const ledger::BundleRecord record = ledger_.read_record(id);

@@ -98,6 +98,8 @@ TEST_F(RestoreTest, ReportsTheLostPoolAndCountersOfASubscriber) {
   add_pool(ledger_.get_client(), {parse_prefix("100.65.0.0/24"), {}, GatewayId{26}});
   apply_changes(ledger_.get_client(), {{.name = "mill", .public_key = Key{2}, .ipv4_address = 0x64410002}});
   restore_.pages = {ledger_.copy_server({mill_id})};
+  // The server's watch of the pools lags behind that of the subscribers.
+  restore_.pages[0].mutable_settings()->mutable_entries()->erase(std::string(pool_prefix) + "1");
   run_restore();
   EXPECT_FALSE(result_.merge.report.is_complete());
   EXPECT_TRUE(result_.values.contains(make_account_prefix(ShardId{26}) + "0"));

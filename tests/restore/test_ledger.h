@@ -43,7 +43,7 @@ class TestLedger {
   }
 
   [[nodiscard]] management::RecordPage copy_server(const std::vector<BundleId>& ids) {
-    management::RecordPage page = copy_settings({group_prefix});
+    management::RecordPage page = copy_settings();
     for (const BundleId id : ids) {
       const KeyValue entry = store_->read_key(make_bundle_key(id));
       management::CachedRecord& cached = *page.add_records();
@@ -55,7 +55,7 @@ class TestLedger {
   }
 
   [[nodiscard]] management::RecordPage copy_gateway(const std::vector<BundleId>& ids) {
-    management::RecordPage page = copy_settings({group_prefix, pool_prefix});
+    management::RecordPage page = copy_settings();
     for (const BundleId id : ids) {
       const ledger::BundleRecord record = read_record(id);
       ledger::BundleRecord fenced;
@@ -93,9 +93,9 @@ class TestLedger {
     client_->create_stamp = [this] { return ChangeStamp{now += 1ms, "test"}; };
   }
 
-  management::RecordPage copy_settings(std::initializer_list<std::string_view> prefixes) {
+  management::RecordPage copy_settings() {
     SettingsCopy settings;
-    for (const std::string_view prefix : prefixes)
+    for (const std::string_view prefix : {group_prefix, pool_prefix})
       settings.apply_update(prefix, {true, client_->read_prefix(std::string(prefix)), store_->get_revision()});
     management::RecordPage page;
     settings.export_settings(page);

@@ -1,4 +1,4 @@
-# Three of the checker's excuses did not match their proofs
+# Four of the checker's excuses did not match their proofs
 
 **Too wide: unbilled bytes.** Any fault of any server beside any gateway's excused a site that had ever lost power. The [proof](../../counter_rows.md#what-cannot-be-known) needs the end of the bundle's own owner, a holder
 that cannot keep its counts, and a loss of power before the next owner has the site's totals. `OwnerHistory::may_lose_counts()` now asks for all three. Its first version missed that a rolling restart ends a process too (seed 643).
@@ -10,4 +10,7 @@ for this. The checker now excuses one older missing packet in that outage for ea
 **Too narrow: a link failure within a short pause** (seed 901015960). The holder [cannot tell](link_failure_in_pause_lists_no_outage.md) it from the pause alone, and reports every such pause in `unobserved_ms`. The checker did not read that field. It now excuses the packets that
 never reached the interface, if the sum has risen by the length of the pause.
 
-**Tests.** `UsageCheckTest.AllowsUnbilledBytes*`, `GatewayCheck.ExcusesOneQueuedPacket*` and `GatewayCheck.ExcusesALinkFailureWithin*`.
+**Too narrow: a dead hash bucket just before another fault** (core seeds 1102000124 and 1102001279, earlier 840000847 and 840001683). A member's fault of less than its detection time was excused, and one that a pause, a crash or a router's
+failure hides after 90 to 400 ms was not. Until the second fault the gateway has the same input in both. To cover it, every outage would have to start 3 s early, where a crash now lists 250 ms.
+
+**Tests.** `GatewayCheck.ExcusesADeadHashBucket*`, `UsageCheckTest.AllowsUnbilledBytes*`, `GatewayCheck.ExcusesOneQueuedPacket*` and `GatewayCheck.ExcusesALinkFailureWithin*`.
