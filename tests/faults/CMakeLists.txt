@@ -20,7 +20,7 @@ foreach(script ${scripts})
     set(label long_faults)
   endif()
   # These fixtures run several hosts with BFD, or record traffic.
-  file(STRINGS ${script} busy_imports REGEX "^from fixture.(recorded|routed|server|small|stacked)_group|lossy_owner")
+  file(STRINGS ${script} busy_imports REGEX "^from fixture.(recorded|routed|server|small|stacked)_group|lossy_owner|audit_rounds")
   set(processor_count 2)
   if(busy_imports)
     set(processor_count 3)

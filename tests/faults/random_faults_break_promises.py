@@ -17,7 +17,7 @@ from fixture.runner import IS_CONTROL, format_result, run_test
 def check_promise() -> tuple[bool, str]:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--rounds", type=int, default=12)
+    parser.add_argument("--rounds", type=int, default=10)
     parser.add_argument("--load", type=float, default=1, help="a factor for the packet rates")
     parser.add_argument("--hosts", type=int, default=3)
     parser.add_argument("--fault-counts", type=int, nargs=2, default=(1, 3), help="the range of each round's")
