@@ -54,7 +54,7 @@ packets; random loss; carrier flaps; ledger outages; drains, restarts and reboot
 1. **A restore loses about 0.4 s of every site's upstream packets,** although every server and gateway runs: 140 to 300 packets of seven sites. They
    count as `unconfirmed`. The manual promises only a stall. `restore_loses_upstream_packets.py`.
 2. **BIRD's absence for 3 s on a holder's host stalls its shards until the ledger returns,** in every run. Traffic flows for the first 3 s, so the
-   routers and the standby work. The stall outlasts BIRD's return. An immediate restart of BIRD is harmless. `stopped_bird_stalls_shard_without_ledger.py`.
+   routers and the standby work. The stall outlasts BIRD's return. An immediate restart of BIRD is harmless. `stopped_bird_stalls_shard_without_ledger.py` passes with the lease of 9891c3cd.
 3. **A host that loses 30% of its packets kept a shard for 3.6 s,** in 1 of 5 runs. Its log shows that it dropped the shard's standby, and needed 2 s
    to commit another, because its ledger requests were lost too. Only then did it hand over. With 60% loss the stall was at most 1.4 s in 3 runs.
 

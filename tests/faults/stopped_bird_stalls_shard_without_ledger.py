@@ -8,7 +8,7 @@ from fixture.audit_checks import MAX_STALL_S
 from fixture.audit_faults import parse_faults
 from fixture.audit_group import Site
 from fixture.audit_rounds import Audit
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 
 
 def check_promise() -> tuple[bool, str]:
@@ -19,4 +19,4 @@ def check_promise() -> tuple[bool, str]:
     return not stalls, format_result(f"no stall over {MAX_STALL_S} s", stalls)
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)
