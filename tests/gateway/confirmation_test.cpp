@@ -95,6 +95,16 @@ TEST_F(ConfirmationTest, HeldPacketsOfAClosedShardStayUnsettled) {
   EXPECT_EQ(bundle.unsettled_count, 0);
 }
 
+TEST_F(ConfirmationTest, HeldPacketsOfATermThatEndsInAHandoverStayUnsettled) {
+  forwarder_.set_lease_deadline(first_shard, now_ + 500ms);
+  core_.accepted_count = 2;
+  send_every_millisecond(20ms);
+  forwarder_.suspend_shard(first_shard, now_, /*timeout=*/0s);
+  forwarder_.finish_suspension(first_shard);
+  EXPECT_EQ(forwarder_.get_fence(first_shard).find_bundle(BundleId{1})->position.get_position(), 2);
+  EXPECT_EQ(get_totals(1).up.undelivered[LossReason::core_port], 0);
+}
+
 TEST_F(ConfirmationTest, HandoverOnABrokenPathCancelsTheWaitingWrites) {
   core_.is_connected = false;
   send_every_millisecond(300ms);

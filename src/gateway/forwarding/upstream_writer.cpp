@@ -150,8 +150,10 @@ void UpstreamWriter::settle_entries() {
 
 void UpstreamWriter::settle_shard(ShardId shard_id) {
   write_batch();
-  for (const HeldEntry& held : take_held_entries(shard_id))
+  for (const HeldEntry& held : take_held_entries(shard_id)) {
+    if (held.entry.bundle->trunk == nullptr) continue;
     add_undelivered_range(*held.entry.bundle, held.entry.range, held.entry.loss.value_or(LossReason::core_port));
+  }
   // A handover does not wait for a broken path or for the end of the lease. A cancelled packet of another shard is a
   // silent drop, so no probe confirms it.
   if (!path_.is_usable()) core_port_.cancel_waiting_writes();

@@ -25,6 +25,7 @@ class UpstreamWriter {
   // Settles the entries that have a verdict. Requires that write_batch() followed the latest addition.
   void settle_entries();
   // Settles the shard's entries now: as `unconfirmed` where they have no verdict, and held packets as `core_port`.
+  // The held packets of an ended term stay unsettled, so the site resends them.
   void settle_shard(ShardId shard_id);
   [[nodiscard]] bool has_unsettled_entry(ShardId shard_id) const;
 
