@@ -12,6 +12,7 @@
 #include "lab/link_pair/profiles.h"
 #include "lab/link_pair/random_sites.h"
 #include "lab/link_pair/scenario_export.h"
+#include "lab/link_pair/site_targets.h"
 #include "lab/link_pair/unusual_sites.h"
 
 namespace stackbond::lab {
@@ -249,33 +250,39 @@ void run_black_holes(const Settings& settings) {
   }
 }
 
-// Measures a call alone on lossy channels, with and without duplication.
-void run_calls(const Settings& settings) {
-  for (const double loss_percent : {0.1, 1.0, 3.0}) {
-    for (const bool duplicates : {false, true}) {
-      LinkPair pair({.channels = {make_channel(25, 5, 12ms, loss_percent), make_channel(25, 5, 25ms, loss_percent)},
-                     .link = {.duplicates_sparse_flows = duplicates},
-                     .seed = settings.seed});
-      const UdpFlow down(pair, Side::owner, call_rate_mbps, {call_packet_size});
-      const UdpFlow up(pair, Side::agent, call_rate_mbps, {call_packet_size});
-      pair.run_for(600s);
-      check_violations(pair);
-      fmt::print("{}% loss, duplication {:5}: p99 {:3.0f} ms, p99.9 {:3.0f} ms, {:.2f} datagrams per packet\n",
-                 loss_percent, duplicates, to_milliseconds(down.get_delay(99)), to_milliseconds(down.get_delay(99.9)),
-                 static_cast<double>(pair.get_counters(Side::owner).datagram_count) /
-                     static_cast<double>(down.get_sent_count()));
+// Prints each result of `judge` on the random sets, and then how many meet each target.
+template <auto judge>
+void run_targets(const Settings& settings) {
+  std::map<std::string, std::pair<int, int>> counts;
+  for (const auto& [site_name, description, channels] : draw_sites(settings.seed, settings.set_count)) {
+    for (const Side sender : {Side::owner, Side::agent}) {
+      const std::string name = site_name + (sender == Side::owner ? " down" : " up");
+      if (!settings.selects(name)) continue;
+      SiteCase site{.channels = channels, .sender = sender, .seed = settings.seed};
+      if (settings.is_verbose) site.observe_pair = [=](LinkPair& pair) { print_channels_each_second(pair, sender); };
+      for (const TargetResult& result : judge(site)) {
+        fmt::print("{} {} {:.2f} {} ({})\n", name, result.name, result.value, result.is_met ? "met" : "MISSED",
+                   description);
+        counts[result.name].first += result.is_met ? 1 : 0;
+        ++counts[result.name].second;
+      }
     }
   }
+  for (const auto& [name, count] : counts) fmt::print("{}: {} of {} met\n", name, count.first, count.second);
 }
 
 int run_program(int argument_count, char** arguments) {
-  const std::map<std::string, void (*)(const Settings&)> experiments{
-      {"sites", run_sites},          {"random", run_random_sets},     {"export", export_random_sets},
-      {"open-loop", run_open_loop},  {"black-hole", run_black_holes}, {"calls", run_calls},
-      {"unusual", run_unusual_sites}};
+  const std::map<std::string, void (*)(const Settings&)> experiments{{"sites", run_sites},
+                                                                     {"random", run_random_sets},
+                                                                     {"export", export_random_sets},
+                                                                     {"open-loop", run_open_loop},
+                                                                     {"black-hole", run_black_holes},
+                                                                     {"unusual", run_unusual_sites},
+                                                                     {"calls", run_targets<judge_calls>},
+                                                                     {"transfers", run_targets<judge_transfers>},
+                                                                     {"metered", run_targets<judge_metered_channel>}};
   Settings settings;
   std::string experiment;
-  bool uses_earliest_arrival = false;
   CLI::App application("Measures one bundle in virtual time.");
   application.add_option("experiment", experiment)->required()->check(CLI::IsMember(experiments));
   application.add_option("--seed", settings.seed);
@@ -288,14 +295,12 @@ int run_program(int argument_count, char** arguments) {
   application.add_option("--select", settings.selection, "Run only the cases whose name contains this");
   application.add_flag("--verbose", settings.is_verbose, "Print the channels each second");
   application.add_option("--output-directory", settings.output_directory, "Where `export` writes the random sets");
-  application.add_flag("--earliest-arrival", uses_earliest_arrival, "Schedule without late binding");
   application.add_flag("--bbr", settings.uses_bbr, "Model BBR instead of CUBIC in `sites`, `unusual` and `random`");
   application.add_flag_callback(
       "--quic", [&] { settings.transport = Transport::quic; }, "Model QUIC instead of TCP");
   application.add_option_function<int>(
       "--batch-delay-ms", [&](int delay_ms) { settings.link.batch_delay = std::chrono::milliseconds(delay_ms); });
   CLI11_PARSE(application, argument_count, arguments);
-  if (uses_earliest_arrival) settings.link.scheduling = Scheduling::earliest_arrival;
   experiments.at(experiment)(settings);
   return 0;
 }

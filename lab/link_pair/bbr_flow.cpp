@@ -16,8 +16,8 @@ constexpr Duration max_aggregation_time = 100ms;
 
 }  // namespace
 
-BbrFlow::BbrFlow(FlowNetwork& network, Side sender, uint64_t seed)
-    : BulkFlow(network, sender, Transport::tcp),
+BbrFlow::BbrFlow(FlowNetwork& network, Side sender, uint64_t seed, Transport transport)
+    : BulkFlow(network, sender, transport),
       random_(seed),
       current_{.ack_time = network.get_time(), .acked_send_time = network.get_time()},
       min_rtt_time_(network.get_time()) {

@@ -12,7 +12,7 @@ namespace stackbond::lab {
 class BbrFlow final : public BulkFlow {
  public:
   // `seed` selects the phases at which the gain cycle starts.
-  BbrFlow(FlowNetwork& network, Side sender, uint64_t seed = 1);
+  BbrFlow(FlowNetwork& network, Side sender, uint64_t seed = 1, Transport transport = Transport::tcp);
 
  private:
   enum class Mode { startup, drain, probe_bandwidth, probe_rtt };

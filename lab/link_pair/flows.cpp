@@ -14,6 +14,7 @@ constexpr size_t quic_packet_size = 1280;
 // About the same for both transports.
 constexpr size_t segment_header_size = 52;
 constexpr size_t ack_size = 52;
+constexpr size_t handshake_size = 120;
 constexpr double cubic_beta = 0.7;
 constexpr double cubic_c = 0.4;
 
@@ -53,6 +54,21 @@ Bytes make_segment(size_t size, Transport transport, uint16_t port, Stamp stamp)
   return packet;
 }
 
+// Returns a SYN, or a QUIC packet with the long header of version 1.
+Bytes make_handshake(Transport transport, uint16_t port) {
+  Bytes packet = make_segment(handshake_size, transport, port, {});
+  if (transport == Transport::tcp) packet[33] = 2;
+  if (transport == Transport::quic) std::ranges::copy(std::array<uint8_t, 5>{0xc0, 0, 0, 0, 1}, &packet[28]);
+  return packet;
+}
+
+Duration get_percentile(std::vector<Duration> delays, double percentile) {
+  if (delays.empty()) return Duration::max();
+  const auto position = delays.begin() + std::lround(static_cast<double>(delays.size() - 1) * percentile / 100);
+  std::ranges::nth_element(delays, position);
+  return *position;
+}
+
 Stamp read_stamp(ByteView packet) {
   Stamp stamp;
   std::memcpy(static_cast<void*>(&stamp.time), &packet[stamp_offset], sizeof stamp.time);
@@ -82,13 +98,7 @@ void UdpFlow::reset_statistics() {
   max_gap_ = {};
 }
 
-Duration UdpFlow::get_delay(double percentile) const {
-  if (delays_.empty()) return Duration::max();
-  std::vector<Duration> delays = delays_;
-  const auto position = delays.begin() + std::lround(static_cast<double>(delays.size() - 1) * percentile / 100);
-  std::ranges::nth_element(delays, position);
-  return *position;
-}
+Duration UdpFlow::get_delay(double percentile) const { return get_percentile(delays_, percentile); }
 
 void UdpFlow::send_next_packet(uint32_t generation, double time_us) {
   if (generation != generation_) return;
@@ -110,6 +120,40 @@ void UdpFlow::handle_packet(ByteView packet) {
   last_delivery_time_ = now;
 }
 
+FrameFlow::FrameFlow(FlowNetwork& network, Side sender, double rate_mbps, int frames_per_second, size_t packet_size)
+    : network_(network),
+      sender_(sender),
+      port_(network.add_flow([this](ByteView packet) { handle_packet(packet); })),
+      packet_size_(packet_size),
+      frame_packet_count_(static_cast<uint32_t>(
+          std::max(std::lround(rate_mbps * 125'000 / frames_per_second / static_cast<double>(packet_size)), 1L))),
+      frame_interval_(Duration(1s) / frames_per_second),
+      start_time_(network.get_time()) {
+  send_packet();
+}
+
+Duration FrameFlow::get_delay(double percentile) const { return get_percentile(delays_, percentile); }
+
+double FrameFlow::get_late_percent(Duration deadline) const {
+  const auto timely_count = std::ranges::count_if(delays_, [&](Duration delay) { return delay <= deadline; });
+  return 100 - 100 * static_cast<double>(timely_count) * frame_packet_count_ / sent_count_;
+}
+
+void FrameFlow::send_packet() {
+  if (is_stopped_ && sent_count_ % frame_packet_count_ == 0) return;
+  network_.send_packet(sender_, make_packet(packet_size_, udp_protocol, port_, {network_.get_time(), sent_count_++}));
+  const Duration offset = frame_interval_ * (sent_count_ % frame_packet_count_) * 2 / (5 * frame_packet_count_);
+  network_.schedule_action(start_time_ + frame_interval_ * (sent_count_ / frame_packet_count_) + offset,
+                           [this] { send_packet(); });
+}
+
+void FrameFlow::handle_packet(ByteView packet) {
+  const Stamp stamp = read_stamp(packet);
+  if (stamp.index != expected_index_ && stamp.index % frame_packet_count_ != 0) return;
+  expected_index_ = stamp.index + 1;
+  if (expected_index_ % frame_packet_count_ == 0) delays_.push_back(network_.get_time() - stamp.time);
+}
+
 BulkFlow::BulkFlow(FlowNetwork& network, Side sender, Transport transport)
     : network_(network),
       sender_(sender),
@@ -117,7 +161,17 @@ BulkFlow::BulkFlow(FlowNetwork& network, Side sender, Transport transport)
       data_port_(network.add_flow([this](ByteView packet) { receive_segment(packet); })),
       ack_port_(network.add_flow([this](ByteView packet) { receive_ack(packet); })),
       last_ack_time_(network.get_time()) {
+  // The data does not wait for the answer.
+  network.send_packet(sender, make_handshake(transport, data_port_));
+  network.send_packet(get_peer(sender), make_handshake(transport, ack_port_));
   schedule_timeout_check();
+}
+
+void BulkFlow::request_bytes(size_t size) {
+  requested_end_ = std::max(next_segment_, requested_end_ == UINT64_MAX ? 0 : requested_end_) +
+                   size / (get_segment_size(transport_) - segment_header_size);
+  last_ack_time_ = network_.get_time();
+  send_segments();
 }
 
 uint64_t BulkFlow::get_delivered_bytes() const {
@@ -130,6 +184,7 @@ void BulkFlow::send_segment() {
 }
 
 void BulkFlow::receive_segment(ByteView packet) {
+  if (packet.size() == handshake_size) return;
   const Stamp stamp = read_stamp(packet);
   const bool follows_gap = stamp.index != received_end_;
   received_end_ = stamp.index + uint64_t{1};
@@ -140,6 +195,7 @@ void BulkFlow::receive_segment(ByteView packet) {
 }
 
 void BulkFlow::receive_ack(ByteView packet) {
+  if (packet.size() == handshake_size) return;
   const Stamp ack = read_stamp(packet);
   last_ack_time_ = network_.get_time();
   rtt_ = last_ack_time_ - ack.time;
@@ -153,7 +209,7 @@ void BulkFlow::receive_ack(ByteView packet) {
 void BulkFlow::schedule_timeout_check() {
   network_.schedule_action(network_.get_time() + 100ms, [this] {
     if (is_stopped_) return;
-    if (network_.get_time() - last_ack_time_ > 2 * rtt_ + 3s) {
+    if (next_segment_ < requested_end_ && network_.get_time() - last_ack_time_ > 2 * rtt_ + 3s) {
       handle_timeout();
       acked_end_ = next_segment_;
       last_ack_time_ = network_.get_time();

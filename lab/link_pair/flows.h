@@ -50,10 +50,42 @@ class UdpFlow {
   Duration max_gap_{};
 };
 
-// QUIC uses smaller packets, on UDP port 443.
-enum class Transport { tcp, quic };
+// The frames of a video call or a game. The packets of a frame leave at 2.5 times the mean rate, as in WebRTC.
+class FrameFlow {
+ public:
+  FrameFlow(FlowNetwork& network, Side sender, double rate_mbps, int frames_per_second = 30, size_t packet_size = 1178);
+  FrameFlow(const FrameFlow&) = delete;
+  FrameFlow& operator=(const FrameFlow&) = delete;
+  ~FrameFlow() = default;
 
-// A model of one unlimited connection with delayed ACKs and perfect SACK. A lost segment is not sent again, which does
+  void stop() { is_stopped_ = true; }
+  // Returns a percentile of the time from sending a frame's last packet until the frame is complete.
+  [[nodiscard]] Duration get_delay(double percentile) const;
+  // Returns the percentage of the frames that are incomplete or exceed `deadline`.
+  [[nodiscard]] double get_late_percent(Duration deadline = 150ms) const;
+
+ private:
+  void send_packet();
+  void handle_packet(ByteView packet);
+
+  FlowNetwork& network_;
+  Side sender_;
+  uint16_t port_;
+  size_t packet_size_;
+  uint32_t frame_packet_count_;
+  Duration frame_interval_;
+  TimePoint start_time_;
+  uint32_t sent_count_ = 0;
+  // The index of the next packet if no packet of the current frame is missing.
+  uint32_t expected_index_ = 0;
+  bool is_stopped_ = false;
+  std::vector<Duration> delays_;
+};
+
+// QUIC uses smaller packets, on UDP port 443. A VPN hides a TCP connection and its handshake in UDP.
+enum class Transport { tcp, quic, vpn };
+
+// A model of one connection with delayed ACKs and perfect SACK. A lost segment is not sent again, which does
 // not change the goodput. A derived class adds the congestion control. Windows count segments.
 class BulkFlow {
  public:
@@ -62,6 +94,8 @@ class BulkFlow {
   virtual ~BulkFlow() = default;
 
   void stop() { is_stopped_ = true; }
+  // Lets the flow send only `size` further bytes, until the next call.
+  void request_bytes(size_t size);
   // Returns the delivered payload.
   [[nodiscard]] uint64_t get_delivered_bytes() const;
 
@@ -82,7 +116,9 @@ class BulkFlow {
   virtual void handle_timeout() = 0;
 
   void send_segment();
-  [[nodiscard]] bool has_window(double window) const { return !is_stopped_ && get_flight_size() < window; }
+  [[nodiscard]] bool has_window(double window) const {
+    return !is_stopped_ && next_segment_ < requested_end_ && get_flight_size() < window;
+  }
   [[nodiscard]] double get_flight_size() const { return static_cast<double>(next_segment_ - acked_end_); }
   [[nodiscard]] uint64_t get_next_segment() const { return next_segment_; }
   [[nodiscard]] uint64_t get_acked_end() const { return acked_end_; }
@@ -104,6 +140,7 @@ class BulkFlow {
   // Sender.
   uint64_t next_segment_ = 0;
   uint64_t acked_end_ = 0;
+  uint64_t requested_end_ = UINT64_MAX;
   uint32_t known_lost_count_ = 0;
   bool is_stopped_ = false;
   TimePoint last_ack_time_;
