@@ -10,7 +10,6 @@ namespace {
 constexpr Duration burst_duration = 4ms;
 // A timer that fires up to this late costs no throughput.
 constexpr Duration timer_slack = 2500us;
-constexpr Duration immediate_receipt_interval = 10ms;
 constexpr Duration timeout_margin = 15ms;
 constexpr Duration max_return_skew = 70ms;
 constexpr Duration unknown_delay_timeout = 1200ms;
@@ -24,6 +23,8 @@ constexpr Duration loss_cost = 400ms;
 constexpr Duration stall_cost = 15ms;
 constexpr Duration max_penalty = 1s;
 constexpr Duration penalty_half_life = 1s;
+// The time between the gaps of a low-orbit link.
+constexpr Duration stall_half_life = 15s;
 constexpr Duration queue_half_life = 200ms;
 // A full datagram at 0.3 Mbit/s, and its receipt.
 constexpr Duration max_thin_line_receipt_gap = 40ms + get_receipt_delay(ReceiptMode::normal) + timeout_margin;
@@ -45,7 +46,7 @@ void ChannelSender::start_term() {
   assume_path(rtt, {});
   controller_.start_term();
   mtu_prober_.start_term();
-  penalty_ = {};
+  penalty_ = stall_time_ = {};
   is_stalled_ = has_foreign_queue_ = false;
 }
 
@@ -92,6 +93,7 @@ bool ChannelSender::can_continue_burst(const Burst& burst) const {
 
 TimePoint ChannelSender::set_waiting(bool is_waiting, TimePoint now) {
   is_waiting_ = is_waiting;
+  if (is_waiting) waiting_time_ = now;
   return is_waiting && has_window(now) ? std::max(next_send_time_, now + 1us) : no_deadline;
 }
 
@@ -114,6 +116,7 @@ uint64_t ChannelSender::add_datagram(const Burst& burst, SentDatagram datagram, 
   datagram.send_time = burst.now;
   datagram.burst_time = std::max(next_send_time_ - burst.now, Duration::zero());
   datagram.is_light = log_.get_in_flight_bytes() <= 2 * max_packet_size && !is_stalled_;
+  has_carried_data_ = has_carried_data_ || !pieces.empty();
   datagram.is_limited = is_burst_limited_ && !pieces.empty();
   const uint64_t number = log_.get_next_number();
   log_.add_datagram(datagram, pieces);
@@ -139,7 +142,11 @@ bool ChannelSender::handle_receipt(const ChannelReceipt& receipt, TimePoint peer
   if (newest) handle_arrival(*newest, peer_time - receipt.age, now);
   mtu_prober_.detect_black_hole();
   // While the channel is stalled it carries only probes, so the receipt of a recent one proves that its queue is gone.
-  if (has_progress && (!log_.has_overdue() || (newest && newest->is_probe))) is_stalled_ = false;
+  if (is_stalled_ && has_progress && (!log_.has_overdue() || (newest && newest->is_probe))) {
+    is_stalled_ = false;
+    if (std::exchange(has_carried_data_, false) && is_stall_confirmed_ && !has_foreign_queue_)
+      stall_time_ = std::max(stall_time_, std::min(now - penalty_time_, 2 * max_replaceable_queue));
+  }
   return has_progress;
 }
 
@@ -158,7 +165,9 @@ void ChannelSender::handle_timeout(TimePoint now) {
   log_.mark_overdue();
   if (is_stalled_) return;
   is_stalled_ = true;
+  is_stall_confirmed_ = false;
   controller_.restart_interval();
+  stall_time_ = get_recent_stall_time(now);
   add_penalty(stall_cost + get_penalty(now) / 2, now);
 }
 
@@ -169,6 +178,11 @@ Duration ChannelSender::get_expected_delay(TimePoint now) const {
 Duration ChannelSender::get_failure_cost(TimePoint now) const {
   const Duration cost = transport_cost_ + get_penalty(now);
   return loss_fraction_ <= 0.02 ? cost : cost + scale_duration(loss_cost, get_recent_loss_fraction(now));
+}
+
+Duration ChannelSender::get_recent_stall_time(TimePoint now) const {
+  if (stall_time_ == Duration::zero() || now - penalty_time_ > 10 * stall_half_life) return {};
+  return scale_duration(stall_time_, get_decay(now - penalty_time_, stall_half_life));
 }
 
 double ChannelSender::get_recent_loss_fraction(TimePoint now) const {
@@ -240,7 +254,9 @@ void ChannelSender::handle_result(const SentDatagram& datagram, bool is_delivere
   } else {
     mtu_prober_.handle_loss(datagram.size);
     ++lost_count_;
+    if (sample_loss_count_ < 3) ++sample_loss_count_;
   }
+  ++result_count_;
   (is_delivered ? sample_.delivered_bytes : sample_.lost_bytes) += wire_size;
   if (datagram.is_limited) sample_.limited_bytes += wire_size;
   loss_fraction_ += ((is_delivered ? 0.0 : 1.0) - loss_fraction_) / loss_memory_count;
@@ -251,7 +267,8 @@ void ChannelSender::handle_result(const SentDatagram& datagram, bool is_delivere
 
 void ChannelSender::handle_arrival(const SentDatagram& datagram, TimePoint arrival_time, TimePoint now) {
   const Duration delay = arrival_time - datagram.send_time;
-  if (now - last_sample_time_ > queue_half_life) {
+  const Duration elapsed = now - last_sample_time_;
+  if (elapsed > queue_half_life) {
     loss_fraction_ = get_recent_loss_fraction(now);
     loss_sample_count_ = 0;
   }
@@ -270,6 +287,23 @@ void ChannelSender::handle_arrival(const SentDatagram& datagram, TimePoint arriv
   sample_.delay = std::max(delay - datagram.burst_time, sample_.base_delay);
   controller_.add_sample(sample_, get_base_feedback_delay(), now);
   sample_ = {};
+  count_random_losses(delay, elapsed);
+}
+
+void ChannelSender::count_random_losses(Duration delay, Duration elapsed) {
+  constexpr float harmful_loss_fraction = 0.0015;
+  const uint8_t loss_count = std::exchange(sample_loss_count_, 0);
+  // The counts cover thousands of datagrams, or the last seconds of a light load.
+  const auto decay = static_cast<float>(std::min(to_seconds(elapsed), 1.0) / to_seconds(stall_half_life));
+  const float factor = std::min(1 - decay, 32 * loss_memory_count / (result_count_ + 1));
+  result_count_ *= factor;
+  random_loss_count_ = random_loss_count_ < 0.01F ? 0 : random_loss_count_ * factor;
+  const bool is_delayed = delay - base_delay_.get_minimum() > 2 * controller_.get_tolerated_delay();
+  if (!is_delayed) random_loss_count_ += loss_count;
+  is_stall_confirmed_ = is_stall_confirmed_ || is_delayed || loss_count > 0;
+  // Two losses may be chance.
+  const float harmful_count = harmful_loss_fraction * result_count_;
+  has_random_loss_ = random_loss_count_ > (has_random_loss_ ? harmful_count / 2 : harmful_count + 2);
 }
 
 void ChannelSender::add_penalty(Duration penalty, TimePoint now) {

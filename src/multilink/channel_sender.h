@@ -66,6 +66,8 @@ class ChannelSender {
   // Returns whether the latest sample has waited behind traffic that is not the link's.
   [[nodiscard]] bool has_foreign_queue() const { return has_foreign_queue_; }
   [[nodiscard]] bool is_waiting() const { return is_waiting_; }
+  // Returns when data has last waited for the channel.
+  [[nodiscard]] TimePoint get_waiting_time() const { return waiting_time_; }
   [[nodiscard]] bool has_data_in_flight() const { return log_.get_in_flight_bytes() > 0; }
   [[nodiscard]] bool has_delay() const { return forward_delay_.is_known(); }
   // Returns whether a receipt has confirmed a datagram in this term.
@@ -75,6 +77,10 @@ class ChannelSender {
   [[nodiscard]] Duration get_expected_delay(TimePoint now) const;
   // Returns that cost.
   [[nodiscard]] Duration get_failure_cost(TimePoint now) const;
+  // Returns whether so many recent datagrams were lost without a queue that over 1% of a call would wait for repairs.
+  [[nodiscard]] bool has_random_loss() const { return has_random_loss_; }
+  // Returns about the length of the stalls of the last minute.
+  [[nodiscard]] Duration get_recent_stall_time(TimePoint now) const;
   // Returns the usual time from sending a datagram to its receipt, excluding the receiver's receipt delay.
   [[nodiscard]] Duration get_feedback_delay(TimePoint now) const;
   // The same without queueing.
@@ -103,6 +109,7 @@ class ChannelSender {
   [[nodiscard]] Duration get_data_timeout() const;
   void handle_result(const SentDatagram& datagram, bool is_delivered, TimePoint now);
   void handle_arrival(const SentDatagram& datagram, TimePoint arrival_time, TimePoint now);
+  void count_random_losses(Duration delay, Duration elapsed);
   void add_penalty(Duration penalty, TimePoint now);
   [[nodiscard]] Duration get_penalty(TimePoint now) const;
 
@@ -118,14 +125,27 @@ class ChannelSender {
   TimePoint next_send_time_ = distant_past;
   TimePoint last_sample_time_ = distant_past;
   TimePoint last_immediate_time_ = distant_past;
+  TimePoint waiting_time_ = distant_past;
   TimePoint penalty_time_ = distant_past;
   Duration penalty_{};
+  // The value of get_recent_stall_time() at penalty_time_, which is the start of the latest stall.
+  Duration stall_time_{};
+  // Both decay together.
+  float random_loss_count_ = 0;
+  float result_count_ = 0;
   Duration transport_cost_{};
   Duration reorder_delay_{};
   double loss_fraction_ = 0;
   uint64_t lost_count_ = 0;
   // The results in loss_fraction_ since it last decayed, up to loss_memory_count.
   uint8_t loss_sample_count_ = 0;
+  // The losses in sample_, up to a few. An outage is one event.
+  uint8_t sample_loss_count_ = 0;
+  bool has_random_loss_ = false;
+  // The channel has carried data since the end of its latest stall. Otherwise only a probe has suffered from the next.
+  bool has_carried_data_ = false;
+  // A datagram was lost or late since the latest timeout. Otherwise only the receipts were, on another channel.
+  bool is_stall_confirmed_ = false;
   bool is_stalled_ = false;
   bool is_waiting_ = false;
   bool is_replaceable_ = false;

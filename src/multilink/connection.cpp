@@ -461,9 +461,7 @@ ChannelBurst Connection::open_burst(Channel& channel, const ChannelSender::Burst
 }
 
 SettingsFrame Connection::make_settings(const HintsFrame& hints) const {
-  SettingsFrame settings{.is_fifo = options_.queue_discipline == QueueDiscipline::fifo,
-                         .uses_late_binding = options_.scheduling == Scheduling::late_binding,
-                         .duplicates_sparse_flows = options_.duplicates_sparse_flows};
+  SettingsFrame settings{.is_fifo = options_.queue_discipline == QueueDiscipline::fifo, .uses_late_binding = true};
   for (const auto& channel : channels_) {
     if (!channel->is_active()) continue;
     // Without a round-trip time the owner sends no data on the channel before it has measured it.

@@ -58,11 +58,14 @@ ChannelSnapshot make_snapshot(const Channel& channel, TimePoint now) {
           .is_usable = channel.is_usable(),
           .has_delay = sender.has_delay(),
           .is_in_use = now - channel.last_send_time < max_use_gap,
+          .was_recently_full = now - sender.get_waiting_time() < MinimumFilter::period,
           .is_accelerating = controller.is_accelerating(),
           .is_starting = controller.is_starting(),
           .peak_delay = controller.get_peak_delay(),
           .delay = sender.get_expected_delay(now),
           .failure_cost = sender.get_failure_cost(now),
+          .has_random_loss = sender.has_random_loss(),
+          .recent_stall_time = sender.get_recent_stall_time(now),
           .feedback_delay = sender.get_feedback_delay(now),
           .base_feedback_delay = sender.get_base_feedback_delay(),
           .capacity = controller.get_capacity(),
@@ -92,12 +95,6 @@ uint32_t get_overflow_kbps(const Schedule& schedule, const ChannelSet& channels,
 
 }  // namespace
 
-void DataSender::set_options(const LinkOptions& options) {
-  source_.set_options(options);
-  scheduling_ = options.scheduling;
-  duplicates_sparse_flows_ = options.duplicates_sparse_flows;
-}
-
 void DataSender::start_term(TimePoint now) {
   source_.restart();
   light_route_.reset();
@@ -116,10 +113,10 @@ void DataSender::run_maintenance(bool is_peer_silent, TimePoint now) {
   // Under overload, short outages follow each other although the peer is never silent for long.
   if (outage_end_time_ != distant_past && (has_recovered || now - last_silence_time_ > max_queue_delay))
     queue.drop_older_than(now - max_queue_delay);
-  if (queue.has_responsive_load()) {
+  if (queue.needs_delay_floor_limits()) {
     const Schedule schedule = update_schedule(now, /*needs_steady_delay=*/true);
     if (!schedule.assignments.empty())
-      queue.set_delay_floor_limits(get_delay_floor_limits(schedule, scheduling_, source_.get_max_rate()));
+      queue.set_delay_floor_limits(get_delay_floor_limits(schedule, source_.get_max_rate()));
   }
   queue.run_maintenance(now);
   if (now - last_data_time_ < min_sample_interval) sample_unused_channels(now);
@@ -143,10 +140,20 @@ Schedule DataSender::update_schedule(TimePoint now, bool needs_steady_delay) {
   for (const auto& channel : channels_) {
     if (is_usable_or_in_grace(*channel, channels_, now)) snapshots.push_back(make_snapshot(*channel, now));
   }
-  const FlowQueue& queue = source_.get_queue();
-  Schedule schedule =
-      make_schedule({snapshots.data(), snapshots.size()},
-                    {scheduling_, queue.get_call_kind(), needs_steady_delay, queue.get_bytes()}, classes_);
+  FlowQueue& queue = source_.get_queue();
+  const QueueSummary summary{.real_time_rate = static_cast<double>(queue.get_real_time_rate()),
+                             .has_tunneled_call = queue.has_tunneled_call(),
+                             .needs_steady_delay = needs_steady_delay,
+                             .needs_metered_channels = saturation_.is_full()};
+  Schedule schedule = make_schedule({snapshots.data(), snapshots.size()}, summary, classes_);
+  if (!schedule.assignments.empty()) queue.set_flow_limits(schedule.flow_limits);
+  if (const size_t backlog_bytes = queue.take_unresponsive_backlog(); schedule.has_metered_channel) {
+    const auto get_time = [&](size_t bytes) {
+      return scale_duration(1s, static_cast<double>(bytes) / schedule.primary_capacity);
+    };
+    saturation_.update(
+        {sent_bytes_, schedule.near_capacity, get_time(source_.get_backlog_bytes()), get_time(backlog_bytes)}, now);
+  }
   const ChannelMask changed_mask =
       (classes_.slow ^ schedule.classes.slow) | (classes_.replaceable ^ schedule.classes.replaceable);
   classes_ = schedule.classes;
@@ -189,6 +196,7 @@ TimePoint DataSender::send_by_schedule(const Schedule& schedule, TimePoint now) 
   source_.get_queue().set_max_lead(schedule.assignments.back().threshold_bytes);
   const PacketSource::Context context =
       prepare_queue(get_channel(schedule.assignments.front()).sender, schedule.queue_limits, now);
+  source_.set_duplicating(schedule.duplicate_channel.has_value());
   const auto get_threshold = [&](const Assignment& assignment) {
     return now < get_start_time(assignment, schedule) ? PacketSource::infinite_lead : assignment.threshold_bytes;
   };
@@ -199,7 +207,11 @@ TimePoint DataSender::send_by_schedule(const Schedule& schedule, TimePoint now) 
     send_burst(channel, get_threshold(assignment), context);
     if (is_overflow_channel(assignment, schedule))
       charge_overflow(schedule, get_overflow_charge(channel, channel.sent_bytes - previous_sent_bytes), now);
-    if (source_.has_duplicates()) send_duplicates(schedule, channel, now);
+    // A channel that has a backlog has no room, and a copy would wait for the transfer's repairs anyway.
+    if (Channel* const other = source_.has_duplicates() ? channels_.find_channel(*schedule.duplicate_channel) : nullptr;
+        other != nullptr && other != &channel && !other->sender.is_waiting())
+      send_duplicates(*other, now);
+    source_.discard_duplicates();
   }
   source_.get_queue().distribute_batch();
   TimePoint deadline = source_.get_release_time();
@@ -235,7 +247,7 @@ bool DataSender::send_on_light_route(TimePoint now) {
   if (needs_steady_delay() == light_route_->needs_steady_delay && channel.is_usable() && !channel.is_slow &&
       channel.sender.is_ready(now) && source_.has_head_data() &&
       channel.sender.get_expected_delay(now) <= light_route_->max_delay &&
-      source_.get_queue().get_call_kind() == light_route_->call) {
+      has_real_time_flow() == light_route_->has_real_time_flow) {
     send_burst(channel, 0, prepare_queue(channel.sender, light_route_->queue_limits, now));
     if (is_queue_drained()) return true;
   }
@@ -248,13 +260,13 @@ void DataSender::set_light_route(const Schedule& schedule, bool has_steady_delay
   const bool has_other_work = std::ranges::any_of(channels_, [](const auto& channel) {
     return channel->partial || (channel->is_active() && !channel->is_usable());
   });
-  if (has_other_work || duplicates_sparse_flows_) return;
+  if (has_other_work || schedule.duplicate_channel) return;
   const Assignment& first = schedule.assignments.front();
   Duration max_delay = first.channel.delay + max_light_route_delay_rise;
   if (schedule.assignments.size() > 1)
     max_delay = std::clamp(schedule.assignments[1].channel.delay, first.channel.delay, max_delay);
-  light_route_ = {max_delay + light_route_hysteresis, schedule.queue_limits, first.channel.index,
-                  source_.get_queue().get_call_kind(), has_steady_delay};
+  light_route_ = {max_delay + light_route_hysteresis, schedule.queue_limits, first.channel.index, has_real_time_flow(),
+                  has_steady_delay};
 }
 
 PacketSource::Context DataSender::prepare_queue(const ChannelSender& fastest, const QueueLimits& limits,
@@ -269,7 +281,8 @@ PacketSource::Context DataSender::prepare_queue(const ChannelSender& fastest, co
 
   queue_limits_.follow(limits, now - std::exchange(queue_limits_time_, now));
   const TimePoint abandon_before = now - std::max(repair_deadline, 3 * fastest.get_feedback_delay(now));
-  QueueLimits current_limits = now < recovery_end_time_ ? QueueLimits{.target = 1000s} : queue_limits_;
+  QueueLimits current_limits =
+      now < recovery_end_time_ ? QueueLimits{.target = 1000s, .max_priority_delay = 1000s} : queue_limits_;
   if (now - outage_end_time_ > max_queue_delay) current_limits.max_delay = max_queue_delay;
   // Otherwise a queue that the rate limit causes would count as short until PreloadBudget stops the preloading.
   if (current_limits.needs_tail_drop) {
@@ -300,7 +313,7 @@ void DataSender::send_burst(Channel& channel, size_t threshold_bytes, const Pack
     output_.write_common_frames(datagram);
     if (std::exchange(may_piggyback, false)) output_.write_piggybacked_frames(datagram, now);
     if (channel.is_slow) {
-      source_.write_deep_data(context, threshold_bytes, channel.partial, datagram.writer, datagram.pieces);
+      source_.write_deep_data(threshold_bytes, channel.partial, datagram.writer, datagram.pieces);
     } else {
       source_.write_head_data(context, datagram.writer, datagram.pieces);
     }
@@ -312,6 +325,7 @@ void DataSender::send_burst(Channel& channel, size_t threshold_bytes, const Pack
       has_full_datagram = true;
     }
     output_.send_datagram(burst, datagram);
+    sent_bytes_ += datagram.size();
   } while (channel.sender.can_continue_burst(burst.pacing) && has_data(channel, threshold_bytes));
   // Beyond the first window, the probes would overflow the buffer of a thin line.
   if (has_full_datagram && channel.sender.has_window(now)) send_mtu_probes(channel, now);
@@ -320,21 +334,22 @@ void DataSender::send_burst(Channel& channel, size_t threshold_bytes, const Pack
 ReceiptMode DataSender::select_receipt_mode(const ChannelBurst& burst, ReceiptMode longest_mode) {
   const TimePoint now = burst.pacing.now;
   if (now - std::exchange(last_data_time_, now) >= lazy_receipt_pause) return ReceiptMode::lazy;
+  // Payloads wait for their receipts, and beside a real-time flow that is most of a transfer's round trip.
+  if (burst.channel.is_slow && has_real_time_flow() && now >= next_prompt_receipt_time_) {
+    next_prompt_receipt_time_ = now + immediate_receipt_interval;
+    return ReceiptMode::immediate;
+  }
   return std::max(burst.channel.sender.select_receipt_mode(burst.pacing), longest_mode);
 }
 
-void DataSender::send_duplicates(const Schedule& schedule, const Channel& first_channel, TimePoint now) {
-  for (const Assignment& assignment : schedule.assignments) {
-    Channel& channel = get_channel(assignment);
-    if (&channel == &first_channel || channel.is_slow || channel.policy != first_channel.policy) continue;
+void DataSender::send_duplicates(Channel& channel, TimePoint now) {
+  while (source_.has_duplicates() && channel.sender.has_window(now)) {
     OutgoingDatagram datagram(channel.sender.get_max_datagram_size());
     output_.write_common_frames(datagram);
     source_.write_duplicates(datagram.writer);
-    datagram.request_receipt(ReceiptMode::lazy);
+    datagram.request_receipt(ReceiptMode::relaxed);
     if (!datagram.empty()) output_.send_single_datagram(channel, datagram, now);
-    return;
   }
-  source_.discard_duplicates();
 }
 
 void DataSender::send_mtu_probes(Channel& channel, TimePoint now) {

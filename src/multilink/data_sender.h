@@ -3,6 +3,7 @@
 #include "multilink/channel_set.h"
 #include "multilink/outgoing_datagram.h"
 #include "multilink/packet_source.h"
+#include "multilink/saturation_meter.h"
 #include "multilink/scheduler.h"
 
 namespace stackbond {
@@ -38,7 +39,7 @@ class DataSender {
              DatagramOutput& output)
       : channels_(channels), output_(output), source_(pool, retains_packets, listener) {}
 
-  void set_options(const LinkOptions& options);
+  void set_options(const LinkOptions& options) { source_.get_queue().set_options(options); }
   // Makes every retained packet pending.
   void start_term(TimePoint now);
   // Call it when a channel is opened or changes its policy.
@@ -70,7 +71,7 @@ class DataSender {
     Duration max_delay{};
     QueueLimits queue_limits;
     ChannelIndex index = 0;
-    CallKind call = CallKind::none;
+    bool has_real_time_flow = false;
     bool needs_steady_delay = false;
   };
 
@@ -82,6 +83,7 @@ class DataSender {
   [[nodiscard]] bool needs_steady_delay() const {
     return source_.get_queue().has_timed_packet() && !source_.get_buffer().has_pending();
   }
+  [[nodiscard]] bool has_real_time_flow() const { return source_.get_queue().get_real_time_rate() > 0; }
   void sample_unused_channels(TimePoint now);
   // Returns whether a channel has begun a packet or may begin one.
   bool collect_work();
@@ -96,7 +98,7 @@ class DataSender {
   bool has_data(const Channel& channel, size_t threshold_bytes);
   void send_burst(Channel& channel, size_t threshold_bytes, const PacketSource::Context& context);
   ReceiptMode select_receipt_mode(const ChannelBurst& burst, ReceiptMode longest_mode);
-  void send_duplicates(const Schedule& schedule, const Channel& first_channel, TimePoint now);
+  void send_duplicates(Channel& channel, TimePoint now);
   void send_mtu_probes(Channel& channel, TimePoint now);
 
   ChannelSet& channels_;
@@ -105,9 +107,9 @@ class DataSender {
   // Ends with each maintenance, and with each change of the channels.
   std::optional<LightRoute> light_route_;
   ChannelClasses classes_;
-  Scheduling scheduling_ = Scheduling::late_binding;
-  bool duplicates_sparse_flows_ = false;
+  uint64_t sent_bytes_ = 0;
   TimePoint last_data_time_ = distant_past;
+  TimePoint next_prompt_receipt_time_ = distant_past;
   // Since when no channel has been usable, and when the last long period of that ended.
   TimePoint outage_start_time_ = no_deadline;
   TimePoint outage_end_time_ = distant_past;
@@ -117,6 +119,7 @@ class DataSender {
   TimePoint recovery_end_time_ = distant_past;
   QueueLimits queue_limits_;
   TimePoint queue_limits_time_ = distant_past;
+  SaturationMeter saturation_;
   // Limits the metered channels to what the others lack for the rate plan, while that plan causes the backlog.
   RateLimiter overflow_limiter_{20ms};
 };

@@ -24,13 +24,25 @@ constexpr int max_low_update_count = 2;
 
 bool DelayFloorLimits::is_heavy(double rate) const { return rate > full_share * first_capacity; }
 
-DelayFloor::DelayFloor(TimePoint flow_start_time)
+Duration DelayFloorLimits::get_needed_delay(double rate) const {
+  Duration needed_delay{};
+  for (const auto& [delay, preceding_capacity] : steps) {
+    if (rate > full_share * preceding_capacity) needed_delay = std::max(needed_delay, delay);
+  }
+  return needed_delay;
+}
+
+DelayFloor::DelayFloor(TimePoint flow_start_time, bool may_rise, Duration handshake_delay)
     : onset_time_(flow_start_time + min_rtt_lifetime - onset_margin),
       step_time_(onset_time_ - 1s),
-      retry_interval_(min_rtt_lifetime) {}
+      handshake_delay_(handshake_delay),
+      duration_(handshake_delay),
+      retry_interval_(min_rtt_lifetime),
+      may_rise_(may_rise) {}
 
 bool DelayFloor::update(double rate, bool is_heavy, const DelayFloorLimits& limits, TimePoint now) {
   mean_rate_ += (rate - mean_rate_) / 4;
+  heavy_update_count_ = is_heavy ? heavy_update_count_ + 1 : 0;
   light_update_count_ = is_heavy ? 0 : light_update_count_ + 1;
   slow_update_count_ = rate >= full_share * step_rate_ ? 0 : slow_update_count_ + 1;
   if (slow_update_count_ > max_low_update_count) {
@@ -39,20 +51,18 @@ bool DelayFloor::update(double rate, bool is_heavy, const DelayFloorLimits& limi
     retry_interval_ *= 2;
     step_time_ = now + retry_interval_;
   } else if (now >= step_time_) {
-    Duration needed_delay{};
-    for (const auto& [delay, preceding_capacity] : limits.steps) {
-      if (mean_rate_ > full_share * preceding_capacity) needed_delay = std::max(needed_delay, delay);
-    }
+    const Duration needed_delay = limits.get_needed_delay(mean_rate_);
     Duration step = std::max(scale_duration(limits.rtt + duration_, step_share), min_step);
     // BBR adopts the first step at once, so that one can be larger where much is to be gained.
     if (step_time_ < onset_time_ && needed_delay > step && mean_rate_ < full_share * limits.total_capacity)
       step = std::max(step, scale_duration(1s, cubic_growth_bytes / mean_rate_));
-    duration_ = std::min(duration_ + step, needed_delay);
+    duration_ = std::min(duration_ + (may_rise_ ? step : 0ms), needed_delay);
     step_rate_ = duration_ > Duration::zero() ? mean_rate_ : 0;
     step_time_ = std::max(now, onset_time_) + min_rtt_lifetime;
   }
-  // The flow gets one more update, so that it keeps its retry interval after a failed step.
-  return light_update_count_ <= max_low_update_count + 1;
+  // The flow gets one more update, so that it keeps its retry interval after a failed step. Slow start takes
+  // seconds at a long round trip.
+  return light_update_count_ <= max_low_update_count + 1 || (handshake_delay_ > 0ms && now < onset_time_);
 }
 
 }  // namespace stackbond

@@ -1,65 +1,91 @@
 #pragma once
 
+#include <tuple>
+
 #include "base/time.h"
 #include "multilink/ip_packet.h"
 
 namespace stackbond {
 
-// A marked call has the code point for Expedited Forwarding. A tunneled one waits behind the rest of its tunnel. Of
-// several calls, the one that is listed last decides how the channels are used.
-enum class CallKind : uint8_t { none, plain, marked, tunneled };
-
-// What the sizes and the arrival times of a flow's packets say about the flow.
+// Classifies one flow by its behaviour (journal/real_time_flows.md).
+//   transfer   TCP and QUIC, unless they are marked, and any flow that has recently exceeded the rate for real-time
+//              flows, or has changed its rate with its queue.
+//   candidate  Any other flow. It has priority, so its queue is empty, and one that wants more rate soon exceeds that.
+//   real-time  A candidate whose rate is steady.
+// It fits into one cache line, so its times are relative to the latest packet.
 class FlowProfile {
  public:
-  void add_packet(const FlowIdentity& identity, size_t size, TimePoint now);
+  // `max_rate` is the bytes per second of a real-time flow that the channels can carry.
+  void add_packet(const FlowIdentity& identity, size_t size, float max_rate, TimePoint now);
+  // The flow has a backlog despite its priority. If it then changes its rate, it has congestion control.
+  void handle_backlog();
 
   [[nodiscard]] TimePoint get_last_time() const { return last_time_; }
-  // Returns whether the flow sends as rarely as a call or a game, and did so with its latest packet.
-  [[nodiscard]] bool is_sparse() const { return is_last_gap_long_ && mean_gap_ >= min_sparse_gap; }
-  // Returns whether the flow is marked as a call, or has the packets of one and no congestion control.
-  [[nodiscard]] bool is_call() const {
-    return is_expedited_ || (mean_gap_ >= min_sparse_gap && !has_large_packet_ && responsive_count_ == 0);
+  [[nodiscard]] bool has_priority() const { return has_priority_; }
+  // Among the flows with priority, the lowest goes first: those that delay the others by little, and then the oldest of
+  // those that have caused the least congestion.
+  [[nodiscard]] std::tuple<bool, uint8_t, TimePoint> get_rank() const {
+    return {!is_light_, demotion_count_, last_time_ - priority_age_};
   }
-  // Returns whether small packets of one size keep a steady interval among large ones, as in a VPN with a call inside.
-  [[nodiscard]] bool is_tunnel_with_call() const { return has_large_packet_ && last_time_ < periodic_end_time_; }
-  // Returns whether the latest packet is among the first of a flow with congestion control.
-  [[nodiscard]] bool is_in_slow_start() const {
-    return responsive_count_ > 0 && responsive_count_ < slow_start_packet_count;
-  }
+  // In bytes per second. It is 0 unless the flow is real-time.
+  [[nodiscard]] uint32_t get_real_time_rate() const { return steady_score_ > 0 ? rate_ : 0; }
+  // Returns whether the flow has been real-time for seconds.
+  [[nodiscard]] bool is_established() const { return steady_score_ > max_steady_score / 2; }
+  // Returns whether small packets of one size keep a steady interval in a transfer, as in a VPN with a call inside.
+  [[nodiscard]] bool is_tunnel_with_call() const { return !has_priority_ && call_memory_ > 0us; }
+  // Returns whether the latest packet is among the first of a TCP or QUIC connection.
+  [[nodiscard]] bool is_in_slow_start() const { return is_responsive_ && packet_count_ < slow_start_packet_count; }
   // Returns whether the flow's packets may wait for a batch. A short transfer takes a fixed number of round trips.
   [[nodiscard]] bool is_bulk() const {
-    const bool is_transfer = has_large_packet_ && packet_count_ > min_transfer_packet_count;
-    return (is_transfer || mean_gap_ < min_sparse_gap) && !is_in_slow_start();
+    return ((has_full_packet_ && packet_count_ > 8) || mean_gap_ < min_sparse_gap) && !is_in_slow_start();
   }
-  [[nodiscard]] bool is_responsive() const { return responsive_count_ > 0; }
+  // Returns whether the flow is TCP, or has had a handshake of QUIC.
+  [[nodiscard]] bool is_responsive() const { return is_responsive_; }
+  [[nodiscard]] bool is_tcp() const { return is_tcp_; }
 
  private:
-  // Calls and games send at most one packet in this time.
-  static constexpr Duration min_sparse_gap = 7ms;
-  // High enough that a flow counts as dense only after a few dozen packets.
-  static constexpr Duration initial_mean_gap = 100ms;
-  static constexpr uint16_t slow_start_packet_count = 1000;
-  static constexpr uint8_t min_transfer_packet_count = 8;
+  using ShortDuration = std::chrono::duration<int32_t, std::micro>;
 
-  void track_period(size_t size, TimePoint now);
+  // Voice and games send at most one packet in this time.
+  static constexpr Duration min_sparse_gap = 7ms;
+  static constexpr uint16_t slow_start_packet_count = 1000;
+  static constexpr uint8_t max_steady_score = 32;
+
+  void remove_priority();
+  void update_priority(size_t size, ShortDuration gap, float max_rate);
+  void measure_steadiness(size_t size, ShortDuration gap, float max_rate);
+  void track_period(size_t size, ShortDuration gap);
 
   TimePoint last_time_ = distant_past;
-  // The moving average of the time between packets.
-  Duration mean_gap_ = initial_mean_gap;
-  // The latest packet of the series that may be a call, the interval before it, and the size of the series' packets.
-  TimePoint periodic_time_ = distant_past;
-  Duration period_{};
-  TimePoint periodic_end_time_ = distant_past;
+  // The moving average of the time between packets. The gap before the first one starts it.
+  ShortDuration mean_gap_{};
+  // The level of a leaky bucket that drains at the highest rate of a real-time flow.
+  float excess_bytes_ = 0;
+  // It is negative while the flow must still stay within that rate to regain its priority.
+  ShortDuration priority_age_{};
+  // The current sample of the rate, and the moving average of the earlier ones.
+  ShortDuration sample_duration_{};
+  uint32_t sample_bytes_ = 0;
+  uint32_t rate_ = 0;
+  // The age of the latest packet of the series that may be a call, the usual interval, and the packets' size.
+  ShortDuration periodic_age_{};
+  ShortDuration period_{};
+  // How much longer the flow counts as having a call inside.
+  ShortDuration call_memory_{};
   uint16_t periodic_size_ = 0;
-  // Rises with each interval that equals the previous one, and falls with any other.
+  // It stops at slow_start_packet_count.
+  uint16_t packet_count_ = 0;
+  // These two rise with each interval or sample that resembles the previous ones, and fall with any other.
   uint8_t periodic_score_ = 0;
-  // These two stop above their thresholds.
-  uint8_t packet_count_ = 0;
-  uint16_t responsive_count_ = 0;
-  bool has_large_packet_ = false;
-  bool is_last_gap_long_ = false;
-  bool is_expedited_ = false;
+  uint8_t steady_score_ = 0;
+  uint8_t sample_packet_count_ = 0;
+  uint8_t demotion_count_ = 0;
+  bool is_responsive_ : 1 = false;
+  bool is_tcp_ : 1 = false;
+  // The flow is sparse, and its latest packet is as small as one of voice.
+  bool is_light_ : 1 = false;
+  bool has_full_packet_ : 1 = false;
+  bool has_priority_ : 1 = false;
 };
 
 }  // namespace stackbond

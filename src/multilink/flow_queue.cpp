@@ -7,22 +7,24 @@
 namespace stackbond {
 namespace {
 
-constexpr uint64_t flow_key_count = 4096;
+constexpr size_t max_flow_count_with_own_keys = 4096;
 // A longer queue is a backlog. Its packets may wait for seconds, so they must not keep chunks of the arena in use.
 constexpr size_t max_burst_bytes = size_t{64} << 10;
 constexpr int32_t quantum = max_packet_size;
 // Bounds the work per packet when there are many flows.
 constexpr size_t max_searched_flow_count = 32;
 constexpr Duration flow_timeout = 1s;
+// Only its handshake identifies QUIC, so such a flow is kept for the usual idle timeout of a connection.
+constexpr Duration quic_flow_timeout = 30s;
 constexpr size_t heavy_share_divisor = 16;
 // A held flow resumes with a burst of this length.
 constexpr Duration release_granularity = 2ms;
 // Multiplies the target while the queue is below QueueLimits::target_bytes.
 constexpr int short_queue_factor = 3;
 constexpr size_t dominance_ratio = 2;
-// While other flows wait, calls may send this many times as many bytes, and this much at once.
-constexpr int32_t call_weight = 2;
-constexpr int32_t max_call_credit = 4 * quantum;
+// While other flows wait, those with priority may send this many times as many bytes, and a video frame at once.
+constexpr int32_t priority_weight = 2;
+constexpr int32_t max_priority_credit = 16 * quantum;
 
 // Empties `source`. Makes its enqueue times non-decreasing, so that a stable sort by them keeps its order.
 void append_sortable_packets(RingBuffer<QueuedPacket>& source, std::vector<QueuedPacket>& packets) {
@@ -95,13 +97,12 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
     --urgent_fragment_budget_;
     ++urgent_fragment_count_;
   }
-  classify_arrival(flow, identity, packet.size(), now);
-  timed_packet_count_ += identity.is_timed ? 1 : 0;
+  const bool is_timed = classify_arrival(flow, identity, packet, now);
+  timed_packet_count_ += is_timed ? 1 : 0;
   bytes_ += packet.size();
   direct_bytes_ += packet.size();
-  const bool is_sparse_packet = is_sparse(flow);
-  const bool may_follow_batch = batch_.empty() || (flow.profile.is_bulk() && !has_priority(flow));
-  const bool joins_batch = backlogged_flow_count_ == 0 && !is_backlog && !flow.delay_floor && may_follow_batch;
+  const bool joins_batch = backlogged_flow_count_ == 0 && !is_backlog && !(has_delay_floor_ && flow.delay_floor) &&
+                           (batch_.empty() || flow.profile.is_bulk());
   if (!joins_batch) distribute_batch();
   QueuedPacket& queued = joins_batch ? batch_.append_element() : append_to_flow(index, packet.size());
   queued.data = stored.data;
@@ -109,8 +110,8 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   queued.chunk_id = stored.chunk_id;
   queued.flow_index = index;
   queued.is_preloaded = false;
-  queued.is_timed = identity.is_timed;
-  queued.is_sparse = is_sparse_packet;
+  queued.is_timed = is_timed;
+  queued.may_be_duplicated = has_priority(flow) && flow.profile.is_established();
   queued.enqueue_time = now;
 }
 
@@ -124,11 +125,25 @@ QueuedPacket& FlowQueue::append_to_flow(FlowIndex index, size_t size) {
   if (flow.packets.empty()) ++backlogged_flow_count_;
   flow.bytes += size;
   flow.direct_bytes += size;
+  if (!flow.profile.is_responsive()) unresponsive_backlog_ = std::max(unresponsive_backlog_, flow.direct_bytes);
   if (!std::exchange(flow.is_scheduled, true)) {
     flow.deficit = quantum;
-    (has_priority(flow) ? call_flows_ : new_flows_).push_back(index);
+    schedule_flow(index, new_flows_);
   }
   return flow.packets.append_element();
+}
+
+void FlowQueue::schedule_flow(FlowIndex index, RingBuffer<FlowIndex>& list) {
+  if (!has_priority(flows_[index])) return list.push_back(index);
+  const auto get_rank = [&](FlowIndex other) { return flows_[other].profile.get_rank(); };
+  if (priority_flows_.size() == priority_flows_.capacity()) {
+    if (get_rank(index) >= get_rank(priority_flows_.back())) return list.push_back(index);
+    old_flows_.push_back(priority_flows_.back());
+    priority_flows_.pop_back();
+  }
+  // Ranks change while their flows wait, so the list is only roughly sorted.
+  priority_flows_.insert(
+      std::ranges::find_if(priority_flows_, [&](FlowIndex other) { return get_rank(index) < get_rank(other); }), index);
 }
 
 QueuedPacket FlowQueue::dequeue(const QueueLimits& limits, TimePoint now) {
@@ -148,26 +163,31 @@ QueuedPacket FlowQueue::dequeue_urgent_fragment() {
 QueuedPacket FlowQueue::dequeue_from_flows(const QueueLimits& limits, TimePoint now) {
   if (const QueuedPacket fragment = urgent_fragment_count_ > 0 ? dequeue_urgent_fragment() : QueuedPacket())
     return fragment;
-  if (const QueuedPacket call = call_credit_ > 0 ? dequeue_call(limits, now) : QueuedPacket()) return call;
+  if (const QueuedPacket packet = priority_credit_ > 0 ? dequeue_by_priority(limits, now) : QueuedPacket())
+    return packet;
   const QueuedPacket packet = dequeue_by_deficit(limits, now);
   if (!packet) {
-    // Nothing else waits, so a call takes nobody's share.
-    call_credit_ = max_call_credit;
-    return dequeue_call(limits, now);
+    // Nothing else waits, so a flow with priority takes nobody's share.
+    priority_credit_ = max_priority_credit;
+    return dequeue_by_priority(limits, now);
   }
-  call_credit_ = std::min(call_credit_ + call_weight * packet.size, max_call_credit);
+  priority_credit_ = std::min(priority_credit_ + priority_weight * packet.size, max_priority_credit);
   return packet;
 }
 
-QueuedPacket FlowQueue::dequeue_call(const QueueLimits& limits, TimePoint now) {
-  while (!call_flows_.empty()) {
-    const FlowIndex index = call_flows_.pop_front();
+QueuedPacket FlowQueue::dequeue_by_priority(const QueueLimits& limits, TimePoint now) {
+  while (!priority_flows_.empty()) {
+    // Every eighth packet is taken from the flows in turn, so that none starves.
+    const uint32_t count = ++priority_packet_count_;
+    const auto position = priority_flows_.begin() + (count % 8 == 0 ? count / 8 % priority_flows_.size() : 0);
+    const FlowIndex index = *position;
     Flow& flow = flows_[index];
     const QueuedPacket packet = pop_managed_packet(flow, limits, now);
+    priority_flows_.erase(position);
     flow.is_scheduled = !flow.packets.empty();
-    if (flow.is_scheduled) (has_priority(flow) ? call_flows_ : new_flows_).push_back(index);
+    if (flow.is_scheduled) schedule_flow(index, old_flows_);
     if (!packet) continue;
-    call_credit_ -= packet.size;
+    priority_credit_ -= packet.size;
     return packet;
   }
   return {};
@@ -180,7 +200,7 @@ QueuedPacket FlowQueue::dequeue_by_deficit(const QueueLimits& limits, TimePoint 
     Flow& flow = flows_[list.front()];
     if (flow.deficit <= 0) {
       flow.deficit += quantum;
-      (has_priority(flow) ? call_flows_ : old_flows_).push_back(list.pop_front());
+      schedule_flow(list.pop_front(), old_flows_);
     } else if (get_release_time(flow, now) > now) {
       hold_flow(list.pop_front(), now);
     } else if (const QueuedPacket packet = pop_managed_packet(flow, limits, now)) {
@@ -279,16 +299,19 @@ void FlowQueue::run_maintenance(TimePoint now) {
   update_delay_floors(now);
   urgent_fragment_budget_ = max_urgent_fragment_count;
   if (empty()) urgent_fragment_count_ = 0;
-  previous_call_kind_ = std::exchange(call_kind_, CallKind::none);
+  if (tunneled_call_memory_ > 0) --tunneled_call_memory_;
   if (empty()) {
-    for (auto* list : {&call_flows_, &new_flows_, &old_flows_}) {
+    folds_keys_ = false;
+    for (const FlowIndex index : std::exchange(priority_flows_, {})) flows_[index].is_scheduled = false;
+    for (auto* list : {&new_flows_, &old_flows_}) {
       while (!list->empty()) flows_[list->pop_front()].is_scheduled = false;
     }
   }
   free_flows_.clear();
   for (auto index = static_cast<FlowIndex>(flows_.size()); index-- > 0;) {
     const Flow& flow = flows_[index];
-    if (flow.key != no_flow_key && now - flow.profile.get_last_time() >= flow_timeout) {
+    const bool is_quic = flow.profile.is_responsive() && !flow.profile.is_tcp() && !flow.profile.has_priority();
+    if (flow.key != no_flow_key && now - flow.profile.get_last_time() >= (is_quic ? quic_flow_timeout : flow_timeout)) {
       // The batch may have one of its packets.
       distribute_batch();
       if (!flow.is_scheduled) remove_flow(index);
@@ -303,8 +326,9 @@ void FlowQueue::run_maintenance(TimePoint now) {
 }
 
 uint16_t FlowQueue::get_flow_key(const FlowIdentity& identity) {
-  return identity.is_unmatched_fragment ? unmatched_fragment_key
-                                        : static_cast<uint16_t>(no_flow_key + 1 + identity.hash % flow_key_count);
+  return identity.is_unmatched_fragment
+             ? unmatched_fragment_key
+             : static_cast<uint16_t>(no_flow_key + 1 + identity.hash % (unmatched_fragment_key - 1));
 }
 
 FlowQueue::FlowIndex FlowQueue::get_flow_index(uint16_t key) {
@@ -316,7 +340,19 @@ FlowQueue::FlowIndex FlowQueue::get_flow_index(uint16_t key) {
   return entry == flow_indexes_.end() ? add_flow(key) : entry->second;
 }
 
+const FlowQueue::Flow* FlowQueue::find_flow(uint16_t key) const {
+  if (const auto* const first = std::ranges::find(first_keys_, key); first != first_keys_.end())
+    return &flows_[static_cast<size_t>(first - first_keys_.begin())];
+  const auto entry = flow_indexes_.find(key);
+  return entry == flow_indexes_.end() ? nullptr : &flows_[entry->second];
+}
+
 [[gnu::noinline]] FlowQueue::FlowIndex FlowQueue::add_flow(uint16_t key) {
+  folds_keys_ = folds_keys_ || flow_indexes_.size() >= max_flow_count_with_own_keys;
+  if (folds_keys_ && key != unmatched_fragment_key) {
+    key = no_flow_key + 1 + (key - no_flow_key - 1) % max_flow_count_with_own_keys;
+    if (const Flow* const flow = find_flow(key)) return static_cast<FlowIndex>(flow - flows_.data());
+  }
   if (free_flows_.empty()) {
     free_flows_.push_back(static_cast<FlowIndex>(flows_.size()));
     flows_.emplace_back();
@@ -338,41 +374,70 @@ void FlowQueue::remove_flow(FlowIndex index) {
   } else {
     flow_indexes_.erase(flows_[index].key);
   }
+  real_time_rate_ -= flows_[index].profile.get_real_time_rate();
   flows_[index] = Flow();
 }
 
-void FlowQueue::classify_arrival(Flow& flow, const FlowIdentity& identity, size_t size, TimePoint now) {
+bool FlowQueue::classify_arrival(Flow& flow, const FlowIdentity& identity, ByteView packet, TimePoint now) {
   FlowProfile& profile = flow.profile;
-  // A QUIC sender may never forget its lowest round-trip time, and a delay floor would then only slow it down.
-  if (identity.is_tcp) {
-    if (!profile.is_responsive()) flow.first_responsive_time = now;
-    if (identity.is_timed) flow.recent_bytes += static_cast<uint32_t>(size);
-  }
-  profile.add_packet(identity, size, now);
+  if (!profile.is_responsive() && (identity.is_tcp || identity.is_handshake)) start_flow(flow, identity, packet, now);
+  real_time_rate_ -= profile.get_real_time_rate();
+  // A single queue has no real-time flows.
+  const float max_rate = discipline_ == QueueDiscipline::fair ? flow_limits_.max_real_time_rate : 0;
+  profile.add_packet(identity, packet.size(), max_rate, now);
+  real_time_rate_ += profile.get_real_time_rate();
   is_in_slow_start_ = profile.is_in_slow_start();
-  if (is_sparse(flow) && profile.is_call()) call_kind_ = std::max(call_kind_, CallKind::plain);
-  if (profile.is_tunnel_with_call()) call_kind_ = CallKind::tunneled;
-  if (identity.is_expedited) call_kind_ = std::max(call_kind_, CallKind::marked);
+  if (profile.is_tunnel_with_call()) tunneled_call_memory_ = 2;
   if (profile.is_bulk()) {
-    batch_timer_.add_bulk_packet(direct_bytes_, empty(), identity.is_responsive, now);
+    batch_timer_.add_bulk_packet(direct_bytes_, empty(), profile.is_responsive(), now);
   } else {
     batch_timer_.add_urgent_packet();
   }
+  if (!identity.is_timed || profile.get_real_time_rate() > 0) return false;
+  if (profile.is_responsive()) flow.recent_bytes += static_cast<uint32_t>(packet.size());
+  return profile.is_responsive() || flow_limits_.times_unknown_flows;
+}
+
+[[gnu::noinline]] void FlowQueue::start_flow(Flow& flow, const FlowIdentity& identity, ByteView packet, TimePoint now) {
+  flow.start_time = now;
+  flow.address_hash = static_cast<uint32_t>(hash_address_pair(packet));
+  // A later delay would only shrink the window of a sender that has seen a short round trip.
+  if (!identity.is_handshake || identity.is_expedited) return;
+  Duration delay = flow_limits_.handshake_delay;
+  if (TransferPredictor::Entry* const entry = predictor_.find_entry(flow.address_hash)) {
+    // A connection beside a running transfer finds the channels full, and is more likely a page.
+    const Flow* const large_flow = find_flow(entry->flow_key);
+    if (large_flow == nullptr || large_flow == &flow ||
+        (large_flow->packets.empty() && now - large_flow->profile.get_last_time() > min_queue_target)) {
+      --entry->remaining_count;
+      delay = std::max(delay, large_transfer_delay_);
+    }
+  }
+  if (delay == Duration::zero()) return;
+  flow.delay_floor = std::make_unique<DelayFloor>(now, identity.is_tcp, delay);
+  has_delay_floor_ = true;
 }
 
 void FlowQueue::update_delay_floors(TimePoint now) {
   const double seconds = to_seconds(now - std::exchange(maintenance_time_, now));
+  const std::unique_ptr<DelayFloorLimits> limits = std::move(floor_limits_);
+  if (limits) large_transfer_delay_ = limits->get_needed_delay(limits->total_capacity);
+  predictor_.remove_expired_entries(now);
   size_t total_bytes = 0;
   for (const Flow& flow : flows_) total_bytes += flow.recent_bytes;
   const double total_rate = static_cast<double>(total_bytes) / seconds;
-  const std::unique_ptr<DelayFloorLimits> limits = std::move(floor_limits_);
+  has_delay_floor_ = false;
   for (Flow& flow : flows_) {
     const bool is_heavy =
         limits && limits->is_heavy(total_rate) && flow.recent_bytes > total_bytes / heavy_share_divisor;
-    if (is_heavy && !flow.delay_floor) flow.delay_floor = std::make_unique<DelayFloor>(flow.first_responsive_time);
-    if (limits && flow.delay_floor && !flow.delay_floor->update(total_rate, is_heavy, *limits, now))
-      flow.delay_floor.reset();
     flow.recent_bytes = 0;
+    if (is_heavy && !flow.delay_floor)
+      flow.delay_floor = std::make_unique<DelayFloor>(flow.start_time, flow.profile.is_tcp());
+    if (flow.delay_floor && limits && !flow.delay_floor->update(total_rate, is_heavy, *limits, now))
+      flow.delay_floor.reset();
+    if (!flow.delay_floor) continue;
+    has_delay_floor_ = true;
+    if (is_heavy && flow.delay_floor->is_large()) predictor_.add_large_flow(flow.address_hash, flow.key, now);
   }
 }
 
@@ -383,7 +448,7 @@ TimePoint FlowQueue::get_release_time(const Flow& flow, TimePoint now) const {
   if (packet.is_preloaded && flow.bytes > (dominance_ratio + 1) * flow.direct_bytes &&
       listener_.get_preload_status(packet) == PayloadStatus::in_flight)
     return now + release_granularity;
-  return flow.delay_floor ? packet.enqueue_time + flow.delay_floor->get_duration(now) : distant_past;
+  return flow.delay_floor && packet.is_timed ? packet.enqueue_time + flow.delay_floor->get_duration(now) : distant_past;
 }
 
 void FlowQueue::hold_flow(FlowIndex index, TimePoint now) {
@@ -418,7 +483,9 @@ FlowQueue::Flow* FlowQueue::find_preload_flow(size_t lead_bytes) {
   distribute_batch();
   for (size_t count = std::min(flows_.size(), max_searched_flow_count); count > 0; --count, ++search_position_) {
     Flow& flow = flows_[search_position_ % flows_.size()];
-    if (flow.packets.empty() || flow.profile.is_tunnel_with_call() || flow.manager.has_excess_backlog(flow.bytes))
+    // The frames of a call leave before a slow channel could confirm them.
+    if (flow.bytes <= (has_priority(flow) ? max_priority_credit : 0) || flow.profile.is_tunnel_with_call() ||
+        flow.manager.has_excess_backlog(flow.bytes))
       continue;
     const size_t last_size = flow.packets.back().is_preloaded ? max_packet_size : flow.packets.back().size;
     if (flow.direct_bytes < flow_lead + last_size) continue;
@@ -441,7 +508,13 @@ QueuedPacket FlowQueue::pop_managed_packet(Flow& flow, const QueueLimits& limits
       drop_expired_packet(flow);
       continue;
     }
-    const QueueVerdict verdict = flow.manager.judge_packet(sojourn, flow.bytes, target, now);
+    // A signal waits for a packet that no slow channel has carried, if the flow has one near its head.
+    const bool defers_signal = flow.packets.front().is_preloaded && !flow.manager.is_overloaded() &&
+                               flow.direct_bytes_before_preload_index > 0;
+    const QueueVerdict verdict =
+        defers_signal ? QueueVerdict::send : flow.manager.judge_packet(sojourn, flow.bytes, target, now);
+    if (has_priority(flow) && (verdict != QueueVerdict::send || sojourn > limits.max_priority_delay))
+      flow.profile.handle_backlog();
     const QueuedPacket packet = pop_packet(flow);
     const bool is_marked = verdict == QueueVerdict::signal_congestion && mark_congestion(packet.get_bytes());
     if (is_marked && packet.is_preloaded) listener_.cancel_preload(packet);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <boost/container/static_vector.hpp>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -9,12 +10,14 @@
 #include "multilink/batch_timer.h"
 #include "multilink/delay_floor.h"
 #include "multilink/flow_classifier.h"
+#include "multilink/flow_limits.h"
 #include "multilink/flow_profile.h"
 #include "multilink/link_options.h"
 #include "multilink/packet_pool.h"
 #include "multilink/queue_manager.h"
 #include "multilink/ring_buffer.h"
 #include "multilink/send_buffer.h"
+#include "multilink/transfer_predictor.h"
 
 namespace stackbond {
 
@@ -27,10 +30,10 @@ class FlowQueueListener {
   virtual PayloadStatus get_preload_status(const PacketDescriptor& packet) = 0;
 };
 
-// The packets that have no sequence number yet. Calls go first, up to two thirds of the bytes. The other flows are
-// served by deficit round robin, and one that was empty goes first, as in RFC 8290. Packets that leave in one
-// burst need no such order. While no flow has a backlog they therefore wait in one batch, in the order of their
-// arrival.
+// The packets that have no sequence number yet. Flows with priority go first, up to two thirds of the bytes, and
+// in the order of their ranks. The other flows are served by deficit round robin, and one that was empty goes first, as
+// in RFC 8290. Packets that leave in one burst need no such order. While no flow has a backlog they therefore wait in
+// one batch, in the order of their arrival.
 class FlowQueue {
  public:
   FlowQueue(PoolAccount& account, FlowQueueListener& listener) : account_(account), listener_(listener) {}
@@ -56,9 +59,10 @@ class FlowQueue {
   void set_max_lead(size_t lead_bytes) { max_lead_bytes_ = lead_bytes; }
   [[nodiscard]] bool can_preload(size_t lead_bytes) { return find_preload_flow(lead_bytes) != nullptr; }
 
-  // Returns whether TCP data has arrived since the last maintenance.
-  [[nodiscard]] bool has_responsive_load() const {
-    return std::ranges::any_of(flows_, [](const Flow& flow) { return flow.recent_bytes > 0; });
+  void set_flow_limits(const FlowLimits& limits) { flow_limits_ = limits; }
+  // Returns whether data of TCP or QUIC has arrived since the last maintenance, or a large transfer is expected.
+  [[nodiscard]] bool needs_delay_floor_limits() const {
+    return !predictor_.empty() || std::ranges::any_of(flows_, [](const Flow& flow) { return flow.recent_bytes > 0; });
   }
   // The limits apply to the next maintenance.
   void set_delay_floor_limits(const DelayFloorLimits& limits) {
@@ -90,9 +94,13 @@ class FlowQueue {
   [[nodiscard]] size_t get_bytes() const { return bytes_; }
   // Returns whether the latest packet is among the first of a responsive flow.
   [[nodiscard]] bool is_in_slow_start() const { return is_in_slow_start_; }
-  // A call counts until the second maintenance after its latest packet.
-  [[nodiscard]] CallKind get_call_kind() const { return std::max(call_kind_, previous_call_kind_); }
-  // Returns whether a packet with FlowIdentity::is_timed waits.
+  // Returns the bytes per second of the real-time flows together.
+  [[nodiscard]] uint64_t get_real_time_rate() const { return real_time_rate_; }
+  // Returns the longest backlog since the last call of a flow that is neither TCP nor QUIC, without preloaded packets.
+  size_t take_unresponsive_backlog() { return std::exchange(unresponsive_backlog_, 0); }
+  // Such a tunnel counts until the second maintenance after its latest packet.
+  [[nodiscard]] bool has_tunneled_call() const { return tunneled_call_memory_ > 0; }
+  // Returns whether a packet with QueuedPacket::is_timed waits.
   [[nodiscard]] bool has_timed_packet() const { return timed_packet_count_ > 0; }
   // Returns the size of the packets that are not preloaded.
   [[nodiscard]] size_t get_direct_bytes() const { return direct_bytes_; }
@@ -106,13 +114,14 @@ class FlowQueue {
   static constexpr uint32_t max_urgent_fragment_count = 64;
   static constexpr FlowIndex first_key_count = 8;
 
-  // A packet that joins the batch needs only the fields before `packets`.
+  // A packet that joins the batch needs only the fields before `delay_floor`.
   struct alignas(cache_line_size) Flow {
     FlowProfile profile;
-    // Set while the flow is a large part of a high responsive load.
-    std::unique_ptr<DelayFloor> delay_floor;
-    // These refer to TCP, without its acknowledgements. "Recent" is since the last maintenance.
+    // The data of TCP or QUIC since the last maintenance.
     uint32_t recent_bytes = 0;
+    uint32_t address_hash = 0;
+    // Set while the flow is a large part of a high responsive load, or is held from its handshake on.
+    std::unique_ptr<DelayFloor> delay_floor;
     RingBuffer<QueuedPacket> packets;
     size_t bytes = 0;
     size_t direct_bytes = 0;
@@ -121,31 +130,35 @@ class FlowQueue {
     uint32_t direct_bytes_before_preload_index = 0;
     int32_t deficit = 0;
     uint16_t key = no_flow_key;
-    // The flow is in call_flows_, new_flows_, old_flows_ or held_flows_.
+    // The flow is in priority_flows_, new_flows_, old_flows_ or held_flows_.
     bool is_scheduled = false;
     QueueManager manager;
-    TimePoint first_responsive_time;
+    TimePoint start_time;
   };
+  static_assert(sizeof(FlowProfile) + 2 * sizeof(uint32_t) <= cache_line_size);
 
   [[nodiscard]] bool has_priority(const Flow& flow) const {
-    return discipline_ == QueueDiscipline::fair && flow.profile.is_call();
-  }
-  [[nodiscard]] bool is_sparse(const Flow& flow) const {
-    return flow.profile.is_sparse() && (backlogged_flow_count_ == 0 || flow.packets.empty());
+    return discipline_ == QueueDiscipline::fair && flow.profile.has_priority();
   }
   static uint16_t get_flow_key(const FlowIdentity& identity);
   void update_discipline();
   // Moves all packets to the only flow of QueueDiscipline::fifo, in the order of their arrival.
   void merge_flows();
   FlowIndex get_flow_index(uint16_t key);
+  // Returns null if no flow has `key`.
+  [[nodiscard]] const Flow* find_flow(uint16_t key) const;
   FlowIndex add_flow(uint16_t key);
+  void start_flow(Flow& flow, const FlowIdentity& identity, ByteView packet, TimePoint now);
+  // Puts the flow into priority_flows_, or else at the end of `list`.
+  void schedule_flow(FlowIndex index, RingBuffer<FlowIndex>& list);
   void remove_flow(FlowIndex index);
-  void classify_arrival(Flow& flow, const FlowIdentity& identity, size_t size, TimePoint now);
+  // Returns the value of QueuedPacket::is_timed.
+  bool classify_arrival(Flow& flow, const FlowIdentity& identity, ByteView packet, TimePoint now);
   // The caller fills the result.
   QueuedPacket& append_to_flow(FlowIndex index, size_t size);
   QueuedPacket dequeue_from_flows(const QueueLimits& limits, TimePoint now);
   QueuedPacket dequeue_urgent_fragment();
-  QueuedPacket dequeue_call(const QueueLimits& limits, TimePoint now);
+  QueuedPacket dequeue_by_priority(const QueueLimits& limits, TimePoint now);
   QueuedPacket dequeue_by_deficit(const QueueLimits& limits, TimePoint now);
   void update_delay_floors(TimePoint now);
   [[nodiscard]] TimePoint get_release_time(const Flow& flow, TimePoint now) const;
@@ -170,9 +183,11 @@ class FlowQueue {
   uint32_t timed_packet_count_ = 0;
   QueueDiscipline discipline_ = QueueDiscipline::fair;
   bool is_in_slow_start_ = false;
-  // Since the last maintenance, and in the interval before it.
-  CallKind call_kind_ = CallKind::none;
-  CallKind previous_call_kind_ = CallKind::none;
+  // A flow may have a delay floor.
+  bool has_delay_floor_ = false;
+  uint8_t tunneled_call_memory_ = 0;
+  uint64_t real_time_rate_ = 0;
+  FlowLimits flow_limits_;
   BatchTimer batch_timer_;
   // The keys of the first flows. Only the others are in flow_indexes_.
   std::array<uint16_t, first_key_count> first_keys_{};
@@ -184,17 +199,26 @@ class FlowQueue {
   absl::flat_hash_map<uint16_t, FlowIndex> flow_indexes_;
   // In descending order, so that the first flows are reused first.
   std::vector<FlowIndex> free_flows_;
-  RingBuffer<FlowIndex> call_flows_;
+  // By FlowProfile::get_rank(). A flow that does not fit waits like a transfer.
+  boost::container::static_vector<FlowIndex, 64> priority_flows_;
   RingBuffer<FlowIndex> new_flows_;
   RingBuffer<FlowIndex> old_flows_;
   RingBuffer<FlowIndex> held_flows_;
   TimePoint maintenance_time_ = distant_past;
   std::unique_ptr<DelayFloorLimits> floor_limits_;
+  TransferPredictor predictor_;
+  // The queueing delay at which a transfer reaches all channels.
+  Duration large_transfer_delay_{};
   size_t max_lead_bytes_ = 0;
+  size_t unresponsive_backlog_ = 0;
   // Where the searches over flows_ continue.
   size_t search_position_ = 0;
-  // Calls go first while this is positive. They spend it, and the other flows' packets restore it.
-  int32_t call_credit_ = 1;
+  // Flows with priority go first while this is positive. They spend it, and the other flows' packets restore it.
+  int32_t priority_credit_ = 1;
+  uint32_t priority_packet_count_ = 0;
+  // There are so many flows that new ones share keys. That ends only with an empty queue, so no flow waits in two
+  // queues.
+  bool folds_keys_ = false;
   QueueDiscipline requested_discipline_ = QueueDiscipline::fair;
   FlowClassifier classifier_{1};
   // This many fragments of unknown flows go first, and the second number of further ones until the next maintenance.

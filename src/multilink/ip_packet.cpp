@@ -12,22 +12,29 @@ using boost::endian::load_big_u64;
 
 constexpr size_t ipv4_header_size = 20;
 constexpr size_t ipv6_header_size = 40;
+constexpr size_t tcp_header_size = 20;
 constexpr uint8_t tcp_protocol = 6;
 constexpr uint8_t udp_protocol = 17;
-constexpr uint16_t quic_port = 443;
 constexpr uint8_t expedited_code_point = 46;
 
 bool is_ipv4(ByteView packet) { return packet.size() >= ipv4_header_size && packet[0] >> 4 == 4; }
 bool is_ipv6(ByteView packet) { return packet.size() >= ipv6_header_size && packet[0] >> 4 == 6; }
 
-bool is_timed_segment(uint8_t protocol, ByteView segment) {
-  // QUIC hides its frames, and its acknowledgements are shorter than this.
-  constexpr size_t min_quic_data_size = 100;
-  constexpr size_t tcp_header_size = 20;
-  constexpr uint8_t syn_flag = 2;
-  if (protocol != tcp_protocol) return segment.size() >= min_quic_data_size;
-  return segment.size() >= tcp_header_size &&
-         ((segment[13] & syn_flag) != 0 || segment.size() > size_t{4} * (segment[12] >> 4));
+bool is_handshake(uint8_t protocol, ByteView segment) {
+  if (segment.size() < tcp_header_size) return false;
+  if (protocol == tcp_protocol) return (segment[13] & 2) != 0;
+  // The long header (RFC 8999) with the version of RFC 9000 or RFC 9369.
+  const uint32_t version = load_big_u32(&segment[9]);
+  return protocol == udp_protocol && (segment[8] & 0x80) != 0 && (version == 1 || version == 0x6b3343cf);
+}
+
+bool has_data(uint8_t protocol, ByteView segment) {
+  // QUIC's acknowledgements are shorter than this, and a SYN in a VPN is longer.
+  constexpr size_t min_encrypted_data_size = 80;
+  if (protocol == tcp_protocol)
+    return segment.size() >= tcp_header_size && segment.size() > size_t{4} * (segment[12] >> 4);
+  const bool is_icmp = protocol == 1 || protocol == 58;
+  return segment.size() >= min_encrypted_data_size && !is_icmp;
 }
 
 uint64_t hash_addresses(uint64_t hash, ByteView addresses) {
@@ -99,20 +106,22 @@ FlowIdentity identify_flow(ByteView packet) {
   const IpHeaders headers = is_ipv6(packet) ? parse_ipv6_headers(packet) : parse_ipv4_headers(packet);
   const uint8_t protocol = headers.protocol;
   uint64_t seed = uint64_t{protocol} << 32;
-  bool is_responsive = protocol == tcp_protocol;
-  if ((protocol == tcp_protocol || protocol == udp_protocol) && headers.transport_header.size() >= 4) {
-    const uint32_t ports = load_big_u32(headers.transport_header.data());
-    seed |= ports;
-    is_responsive = is_responsive || ports >> 16 == quic_port || (ports & 0xffff) == quic_port;
-  }
+  if ((protocol == tcp_protocol || protocol == udp_protocol) && headers.transport_header.size() >= 4)
+    seed |= load_big_u32(headers.transport_header.data());
+  const bool has_handshake = is_handshake(protocol, headers.transport_header);
   return {.hash = hash_addresses(seed, headers.addresses),
-          .is_responsive = is_responsive,
           .is_tcp = protocol == tcp_protocol,
-          .is_timed = is_responsive && is_timed_segment(protocol, headers.transport_header),
+          .is_handshake = has_handshake,
+          .is_timed = has_handshake || has_data(protocol, headers.transport_header),
           .is_expedited = headers.traffic_class >> 2 == expedited_code_point,
           .is_unmatched_fragment = headers.has_offset,
           .identification = headers.identification,
           .fragment_address_hash = headers.is_fragment ? hash_addresses(0, headers.addresses) | 1 : 0};
+}
+
+uint64_t hash_address_pair(ByteView packet) {
+  if (is_ipv6(packet)) return hash_addresses(0, parse_ipv6_headers(packet).addresses);
+  return is_ipv4(packet) ? hash_addresses(0, parse_ipv4_headers(packet).addresses) : 0;
 }
 
 bool is_tcp_segment(ByteView packet) {

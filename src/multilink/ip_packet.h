@@ -7,10 +7,10 @@ namespace stackbond {
 struct FlowIdentity {
   // A hash of the addresses, the protocol and the ports. It is 0 for anything but IPv4 and IPv6.
   uint64_t hash = 0;
-  // The packet is TCP, or UDP with the port of QUIC, so its sender has congestion control.
-  bool is_responsive = false;
   bool is_tcp = false;
-  // Its sender measures the round trip by the packet's acknowledgement: it is responsive and no mere acknowledgement.
+  // The packet is a SYN of TCP, or has the long header of QUIC, on any port.
+  bool is_handshake = false;
+  // A sender with congestion control would measure the round trip by the packet: it is no mere acknowledgement.
   bool is_timed = false;
   // The packet has the code point for Expedited Forwarding (RFC 3246), as a call does.
   bool is_expedited = false;
@@ -23,6 +23,8 @@ struct FlowIdentity {
 
 // FlowClassifier also finds the flow of an IP fragment without ports.
 FlowIdentity identify_flow(ByteView packet);
+// Returns a hash of the source and the destination address, or 0 for anything but IPv4 and IPv6.
+uint64_t hash_address_pair(ByteView packet);
 
 // Returns false for most packets that are no IP fragments, and takes less time than identify_flow().
 inline bool may_be_ip_fragment(ByteView packet) {

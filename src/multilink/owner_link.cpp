@@ -111,8 +111,6 @@ void OwnerLink::apply_settings(const SettingsFrame& settings, TimePoint now) {
   reassembler.add_floor(settings.retained.begin, now);
   LinkOptions options = get_options();
   options.queue_discipline = settings.is_fifo ? QueueDiscipline::fifo : QueueDiscipline::fair;
-  options.scheduling = settings.uses_late_binding ? Scheduling::late_binding : Scheduling::earliest_arrival;
-  options.duplicates_sparse_flows = settings.duplicates_sparse_flows;
   set_options(options);
 
   get_channels().wake_all();

@@ -74,10 +74,10 @@ struct QueuedPacket : PacketDescriptor {
   uint16_t flow_index = 0;
   // It was given to a slow channel.
   bool is_preloaded = false;
-  // The value of FlowIdentity::is_timed.
+  // It belongs to a transfer whose sender measures the round trip by it.
   bool is_timed = false;
-  // Its flow had no backlog and sends few packets per second.
-  bool is_sparse = false;
+  // The value of FlowProfile::is_established().
+  bool may_be_duplicated = false;
   TimePoint enqueue_time;
 };
 

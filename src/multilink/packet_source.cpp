@@ -74,12 +74,6 @@ size_t get_queue_lead(const SendBuffer& buffer, size_t lead_bytes) {
 
 }  // namespace
 
-void PacketSource::set_options(const LinkOptions& options) {
-  queue_.set_options(options);
-  scheduling_ = options.scheduling;
-  duplicates_sparse_flows_ = options.duplicates_sparse_flows;
-}
-
 PreloadBudget PacketSource::get_final_preload_budget() const {
   PreloadBudget budget = preload_budget_;
   budget.charge_cancellation(get_preloaded_bytes(), poll_time_);
@@ -129,18 +123,15 @@ void PacketSource::write_data(std::optional<Transmission>& partial, ByteWriter& 
 
 bool PacketSource::has_deep_data(size_t lead_bytes) {
   if (lead_bytes == infinite_lead) return false;
-  if (scheduling_ == Scheduling::late_binding) {
-    return has_excess_loss(lead_bytes) ||
-           (!payloads_.is_full(window_) &&
-            (buffer_.has_pending_behind(lead_bytes) || (preload_budget_.check_queue(queue_.get_bytes(), poll_time_) &&
-                                                        queue_.can_preload(get_queue_lead(buffer_, lead_bytes)))));
-  }
-  return can_number_packet() && get_backlog_bytes() > lead_bytes + max_packet_size;
+  return has_excess_loss(lead_bytes) ||
+         (!payloads_.is_full(window_) &&
+          (buffer_.has_pending_behind(lead_bytes) || (preload_budget_.check_queue(queue_.get_bytes(), poll_time_) &&
+                                                      queue_.can_preload(get_queue_lead(buffer_, lead_bytes)))));
 }
 
-void PacketSource::write_deep_data(const Context& context, size_t lead_bytes, std::optional<Transmission>& partial,
-                                   ByteWriter& writer, PieceList& pieces) {
-  write_data(partial, writer, pieces, [&] { return start_deep_transmission(context, lead_bytes); });
+void PacketSource::write_deep_data(size_t lead_bytes, std::optional<Transmission>& partial, ByteWriter& writer,
+                                   PieceList& pieces) {
+  write_data(partial, writer, pieces, [&] { return start_deep_transmission(lead_bytes); });
 }
 
 void PacketSource::cancel_transmission(const Transmission& transmission) {
@@ -148,14 +139,13 @@ void PacketSource::cancel_transmission(const Transmission& transmission) {
 }
 
 void PacketSource::write_duplicates(ByteWriter& writer) {
-  size_t count = 0;
-  for (Transmission& transmission : duplicates_) {
+  for (size_t count = 0;
+       count < max_data_frame_count && has_duplicates() && writer.get_remaining_size() >= min_frame_room; ++count) {
+    Transmission& transmission = duplicates_.front();
     const ByteView packet = buffer_.find_packet(transmission);
-    if (packet.empty() || packet.size() + max_fragment_header_size > writer.get_remaining_size()) continue;
-    write_fragment(transmission, packet, packet.size(), writer);
-    if (++count == max_data_frame_count) break;
+    if (!packet.empty()) write_fragment(transmission, packet, get_fragment_size(transmission, packet, writer), writer);
+    if (transmission.offset >= packet.size()) duplicates_.discard_front(1);
   }
-  duplicates_.clear();
 }
 
 QueuedPacket PacketSource::take_packet(const Context& context) {
@@ -168,7 +158,7 @@ QueuedPacket PacketSource::take_packet(const Context& context) {
   if (rate_limiter_.get_release_time() > context.now) rate_release_time_ = rate_limiter_.get_release_time() + 2ms;
   const SequenceNumber sequence = buffer_.get_range().end;
   listener_.handle_packet_numbered(sequence, packet.get_bytes());
-  if (duplicates_sparse_flows_ && packet.is_sparse) duplicates_.push_back({.number = sequence, .attempt = 1});
+  if (is_duplicating_ && packet.may_be_duplicated) duplicates_.push_back({.number = sequence, .attempt = 1});
   return packet;
 }
 
@@ -180,24 +170,13 @@ std::optional<Transmission> PacketSource::start_head_transmission(const Context&
   return packet ? std::optional(buffer_.add_sent_packet(packet, context.now)) : std::nullopt;
 }
 
-std::optional<Transmission> PacketSource::start_deep_transmission(const Context& context, size_t lead_bytes) {
+std::optional<Transmission> PacketSource::start_deep_transmission(size_t lead_bytes) {
   if (!has_deep_data(lead_bytes)) return std::nullopt;
-  if (scheduling_ == Scheduling::late_binding) {
-    // A new term resends what the slow channels had carried, which can be more than the others send in seconds.
-    if (buffer_.has_pending_behind(lead_bytes) && !payloads_.is_full(window_)) {
-      return buffer_.preload_pending_behind(lead_bytes);
-    }
-    if (has_excess_loss(lead_bytes)) return payloads_.restart_lost_payload();
-    return payloads_.add_packet(*queue_.preload_packet(get_queue_lead(buffer_, lead_bytes)));
-  }
-  // The packets that are numbered ahead stay pending for the faster channels.
-  while (true) {
-    const bool is_deep_enough = buffer_.get_pending_bytes() >= lead_bytes;
-    const QueuedPacket packet = take_packet(context);
-    if (!packet) return std::nullopt;
-    if (is_deep_enough) return buffer_.add_sent_packet(packet, context.now);
-    buffer_.add_packet(packet);
-  }
+  // A new term resends what the slow channels had carried, which can be more than the others send in seconds.
+  if (buffer_.has_pending_behind(lead_bytes) && !payloads_.is_full(window_))
+    return buffer_.preload_pending_behind(lead_bytes);
+  if (has_excess_loss(lead_bytes)) return payloads_.restart_lost_payload();
+  return payloads_.add_packet(*queue_.preload_packet(get_queue_lead(buffer_, lead_bytes)));
 }
 
 }  // namespace stackbond

@@ -34,7 +34,6 @@ class PacketSource final : private FlowQueueListener {
   PacketSource(PacketPool& pool, bool retains_packets, PacketSourceListener& listener)
       : account_(pool), listener_(listener), queue_(account_, *this), buffer_(account_, payloads_, retains_packets) {}
 
-  void set_options(const LinkOptions& options);
   void set_window(size_t window) { window_ = window; }
   void set_rate_limit(uint32_t kilobits_per_second) { rate_limiter_.set_rate(kilobits_per_second); }
   [[nodiscard]] PreloadBudget& get_preload_budget() { return preload_budget_; }
@@ -74,15 +73,16 @@ class PacketSource final : private FlowQueueListener {
   // Returns whether a packet has `lead_bytes` of backlog ahead of it.
   [[nodiscard]] bool has_deep_data(size_t lead_bytes);
   // Writes such packets for a slow channel. `partial` is the rest of its previous packet.
-  void write_deep_data(const Context& context, size_t lead_bytes, std::optional<Transmission>& partial,
-                       ByteWriter& writer, PieceList& pieces);
+  void write_deep_data(size_t lead_bytes, std::optional<Transmission>& partial, ByteWriter& writer, PieceList& pieces);
   // Gives up the rest of a slow channel's packet.
   void cancel_transmission(const Transmission& transmission);
 
+  // Makes a copy due for each packet with QueuedPacket::may_be_duplicated that gets its number from now on.
+  void set_duplicating(bool is_duplicating) { is_duplicating_ = is_duplicating; }
   [[nodiscard]] bool has_duplicates() const { return !duplicates_.empty(); }
-  // Writes a second copy of the sparse packets that were just sent, as far as they fit, and forgets them.
+  // Writes the copies that are due, as far as they fit. A lost copy is not repaired.
   void write_duplicates(ByteWriter& writer);
-  void discard_duplicates() { duplicates_.clear(); }
+  void discard_duplicates() { duplicates_.discard_front(duplicates_.size()); }
 
   [[nodiscard]] FlowQueue& get_queue() { return queue_; }
   [[nodiscard]] const FlowQueue& get_queue() const { return queue_; }
@@ -113,7 +113,7 @@ class PacketSource final : private FlowQueueListener {
   // The caller numbers the result, unless it has no data.
   QueuedPacket take_packet(const Context& context);
   std::optional<Transmission> start_head_transmission(const Context& context);
-  std::optional<Transmission> start_deep_transmission(const Context& context, size_t lead_bytes);
+  std::optional<Transmission> start_deep_transmission(size_t lead_bytes);
   template <typename Starter>
   void write_data(std::optional<Transmission>& partial, ByteWriter& writer, PieceList& pieces, Starter start_next);
 
@@ -131,9 +131,8 @@ class PacketSource final : private FlowQueueListener {
   RateLimiter rate_limiter_{plain_burst_duration};
   TimePoint last_rate_release_time_ = distant_past;
   size_t window_ = initial_window;
-  Scheduling scheduling_ = Scheduling::late_binding;
-  bool duplicates_sparse_flows_ = false;
-  std::vector<Transmission> duplicates_;
+  bool is_duplicating_ = false;
+  RingBuffer<Transmission> duplicates_;
   PreloadBudget preload_budget_;
 };
 

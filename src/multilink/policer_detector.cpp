@@ -52,8 +52,10 @@ void PolicerDetector::add_interval(const Interval& interval, double min_rate, Ti
   const Series series = std::exchange(series_, {.start_time = interval.arrival_time});
   const double series_loss_fraction = series.lost_bytes / (series.delivered_bytes + series.lost_bytes);
   if (series_loss_fraction <= 2 * random_loss_fraction_ + min_excess_loss_fraction) return;
-  // A loss that the limit has merely reduced calls for a lower limit.
-  if (now < limit_end_time_ && series_loss_fraction > unlimited_loss_fraction_ / 2) {
+  // A loss that the limit has merely reduced calls for a lower limit. So does the first one that it has not, because
+  // the measured rate may have included the policer's bucket.
+  if (now < limit_end_time_ && series_loss_fraction > unlimited_loss_fraction_ / 2 &&
+      std::exchange(has_retried_, true)) {
     random_loss_fraction_ = series_loss_fraction;
     limit_end_time_ = distant_past;
     return;

@@ -48,6 +48,8 @@ class PolicerDetector {
   TimePoint limit_end_time_ = distant_past;
   // The loss that has caused the limit.
   float unlimited_loss_fraction_ = 0;
+  // Most of such a loss has continued under a limit before.
+  bool has_retried_ = false;
   // A loss that has continued under a limit.
   double random_loss_fraction_ = 0;
 };

@@ -21,6 +21,8 @@ struct QueueLimits {
   size_t target_bytes = 0;
   // A channel uses late binding. A drop at the head of a flow would then discard a packet that it has carried.
   bool needs_tail_drop = false;
+  // A flow with priority whose packet has waited for longer has caused congestion.
+  Duration max_priority_delay = 8 * min_queue_target;
   // A packet that has waited for longer is dropped.
   Duration max_delay = Duration::max();
 
@@ -46,6 +48,7 @@ class QueueManager {
   [[nodiscard]] bool has_excess_backlog(size_t backlog_bytes) const {
     return is_dropping_tail() && backlog_bytes / 2 > backlog_limiter_->get_max_bytes();
   }
+  [[nodiscard]] bool is_overloaded() const { return is_overloaded_; }
   void reset() { *this = QueueManager(); }
 
  private:

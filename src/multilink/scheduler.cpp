@@ -13,8 +13,6 @@ namespace {
 // A channel becomes slow when its delay exceeds the fastest one's by the first value, until it is below the second.
 constexpr Duration slow_entry_skew = 70ms;
 constexpr Duration slow_exit_skew = 55ms;
-// The backlog, at the rate of the other channels, that counts as saturation for a metered channel.
-constexpr Duration metered_backlog_time = 100ms;
 // A packet on a slower channel delays every later packet. That channel therefore starts only at most of the backlog
 // for equal arrival times. While it is in use, that delay is there already, and a backlog would only add to it.
 constexpr double start_skew_fraction = 0.75;
@@ -28,8 +26,8 @@ constexpr Duration class_hysteresis = 8ms;
 // A channel that has never been full counts with at least this many bytes per second.
 constexpr double presumed_capacity = 2.5e6;
 constexpr Duration max_presumed_skew = slow_exit_skew / 2;
-// A call tolerates this get_call_delay() even if a better channel exists.
-constexpr Duration acceptable_call_delay = 52ms;
+// Real-time flows may take this share of a capacity. A transfer takes more.
+constexpr double real_time_share = 0.8;
 constexpr Duration lead_margin = 15ms;
 // Added to the queue target while a channel's rate is still rising fast.
 constexpr Duration ramp_allowance = 250ms;
@@ -45,24 +43,28 @@ void set_membership(ChannelMask& mask, const ChannelSnapshot& channel, bool is_m
 }
 
 // Returns the time from sending a payload on `channel` to its receipt.
-Duration get_lead_time(const ChannelSnapshot& channel) {
-  return channel.feedback_delay + get_receipt_delay(ReceiptMode::normal) + lead_margin;
+Duration get_lead_time(const ChannelSnapshot& channel, const Schedule& schedule) {
+  return channel.feedback_delay + schedule.receipt_delay + lead_margin;
 }
 
 // Returns how long `faster` should need for its share of the backlog before `assignment` is used. No
 // packet is delivered sooner than those on the `first` channel.
-Duration get_threshold_time(const Assignment& assignment, const ChannelSnapshot& faster, const ChannelSnapshot& first,
-                            Scheduling scheduling) {
+Duration get_threshold_time(const Assignment& assignment, const ChannelSnapshot& faster, const Schedule& schedule) {
+  const ChannelSnapshot& first = schedule.assignments.front().channel;
   const ChannelSnapshot& channel = assignment.channel;
+  // A short backlog keeps the cheaper channel full.
+  const Duration policy_time = channel.policy > faster.policy ? lead_margin / 3 : 0ms;
+  if (assignment.is_slow) return get_lead_time(channel, schedule) + policy_time;
   const Duration skew = std::max(channel.delay - std::max(faster.delay, first.delay), Duration::zero());
-  const Duration policy_time = channel.policy > faster.policy ? metered_backlog_time : 0ms;
-  if (!assignment.is_slow)
-    return scale_duration(skew, channel.is_in_use ? stop_skew_fraction : start_skew_fraction) + policy_time;
-  return (scheduling == Scheduling::late_binding ? get_lead_time(channel) : skew) + policy_time;
+  return scale_duration(skew, channel.is_in_use ? stop_skew_fraction : start_skew_fraction) + policy_time;
 }
 
 double get_presumed_capacity(const ChannelSnapshot& channel) {
   return channel.is_starting ? std::max(channel.capacity, presumed_capacity) : channel.capacity;
+}
+
+double get_usual_capacity(const ChannelSnapshot& channel) {
+  return channel.is_starting ? get_presumed_capacity(channel) : channel.mean_capacity;
 }
 
 // Returns the feedback delay and the failure cost, without the queue that is usual under load.
@@ -81,7 +83,7 @@ const ChannelSnapshot& select_dominant_channel(const Schedule& schedule, const C
     double capacity = channel.mean_capacity;
     if (channel.is_starting) {
       // A window of two round trips on the fastest channel would never find out whether this one is wider.
-      const bool is_presumed_wider = skew > fastest.base_feedback_delay && skew < max_presumed_skew;
+      const bool is_presumed_wider = skew > fastest.base_feedback_delay / 2 && skew < max_presumed_skew;
       capacity = std::max(capacity, (is_presumed_wider ? 2 : 1) * presumed_capacity);
     }
     if (contains_channel(schedule.classes.dominant, channel)) skew -= class_hysteresis;
@@ -91,39 +93,56 @@ const ChannelSnapshot& select_dominant_channel(const Schedule& schedule, const C
   return *dominant;
 }
 
-Duration get_call_delay(const ChannelSnapshot& channel) { return get_lasting_delay(channel) + channel.peak_delay; }
+// Only a load corrects these two estimates, so an old one must not keep the load away.
+Duration get_packet_time(const ChannelSnapshot& channel) {
+  const double capacity = std::max(get_usual_capacity(channel), presumed_capacity / 16);
+  return channel.was_recently_full ? scale_duration(1s, max_packet_size / capacity) : 0ms;
+}
 
-// A call has the delay of the worst channel that carries the head of the queue, so late binding takes over on those
-// that are too bad for it or add little. An unmarked call tolerates the dominant channel until transfers wait for its
-// lead time anyway. A tunnel cannot use late binding, so it gives up only channels that add little.
-void protect_call(Schedule& schedule, const QueueSummary& queue, const ChannelSnapshot& fastest) {
-  boost::container::static_vector<Assignment*, max_channel_count> candidates;
-  double remaining_capacity = 0;
+Duration get_queue_peak(const ChannelSnapshot& channel) {
+  return channel.was_recently_full ? channel.peak_delay : std::min(channel.peak_delay, class_hysteresis);
+}
+
+// Returns the feedback delay that a numbered packet seldom exceeds under load.
+Duration get_tail_delay(const ChannelSnapshot& channel) {
+  return get_lasting_delay(channel) + get_queue_peak(channel) + get_packet_time(channel) + channel.recent_stall_time +
+         (channel.has_random_loss ? channel.base_feedback_delay : 0ms);
+}
+
+// A real-time flow waits for every packet with a lower number. So only the channel with the best tail delay carries
+// numbers, with its equals, and with the next ones if the flows need their capacity. A tunnel cannot use late binding,
+// so beside a call in one only the channels that add little do.
+void select_numbered_channels(Schedule& schedule, const QueueSummary& queue, ChannelPolicy primary_policy) {
+  boost::container::static_vector<std::pair<Duration, Assignment*>, max_channel_count> candidates;
   for (Assignment& assignment : schedule.assignments) {
-    if (assignment.is_slow || assignment.channel.policy != fastest.policy) continue;
-    candidates.push_back(&assignment);
-    remaining_capacity += get_presumed_capacity(assignment.channel);
+    const bool is_near = !assignment.is_slow && assignment.channel.policy == primary_policy;
+    if (is_near || queue.real_time_rate > 0) assignment.is_slow = true;
+    const Duration bonus = contains_channel(schedule.classes.slow, assignment.channel) ? 0ms : class_hysteresis / 2;
+    if (is_near) candidates.emplace_back(get_tail_delay(assignment.channel) - bonus, &assignment);
   }
-  std::ranges::sort(candidates, {}, [](const Assignment* assignment) { return get_call_delay(assignment->channel); });
-  const double backlog_seconds = static_cast<double>(queue.queued_bytes) / remaining_capacity;
-  double head_capacity = 0;
-  Duration head_delay{};
-  for (Assignment* const assignment : candidates) {
-    const ChannelSnapshot& channel = assignment->channel;
-    const bool was_slow = contains_channel(schedule.classes.slow, channel);
-    const bool is_needed_by_transfers = queue.call != CallKind::marked &&
-                                        contains_channel(schedule.classes.dominant, channel) &&
-                                        channel.base_feedback_delay - fastest.base_feedback_delay < slow_entry_skew &&
-                                        backlog_seconds < to_seconds(get_lead_time(channel)) / (was_slow ? 4 : 1);
-    const Duration delay = get_call_delay(channel) - (was_slow ? 0ms : class_hysteresis);
-    const bool is_worthwhile = head_capacity <= replacement_ratio * remaining_capacity &&
-                               (delay <= acceptable_call_delay || queue.call == CallKind::tunneled);
-    if (head_capacity == 0 || is_needed_by_transfers || is_worthwhile) head_delay = get_call_delay(channel);
-    // Late binding is not worth a small part of the delay.
-    assignment->is_slow = delay > scale_duration(head_delay, 1 + min_step_gain);
-    head_capacity += get_presumed_capacity(channel);
-    remaining_capacity -= get_presumed_capacity(channel);
+  std::ranges::sort(candidates);
+  const double needed_capacity = queue.real_time_rate > 0
+                                     ? queue.real_time_rate / real_time_share
+                                     : schedule.near_capacity * replacement_ratio / (replacement_ratio + 1);
+  double capacity = 0;
+  Duration max_delay{};
+  for (const auto& [delay, assignment] : candidates) {
+    if (capacity < needed_capacity) max_delay = delay + class_hysteresis + get_packet_time(assignment->channel);
+    assignment->is_slow = delay > max_delay;
+    capacity += get_usual_capacity(assignment->channel);
   }
+}
+
+// Requires assignments in order of preference.
+std::optional<ChannelIndex> select_duplicate_channel(const Schedule& schedule, double real_time_rate) {
+  const ChannelSnapshot& first = schedule.assignments.front().channel;
+  if (!first.has_random_loss && first.recent_stall_time < lead_margin) return std::nullopt;
+  for (const auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
+    if (channel.index != first.index && channel.policy == ChannelPolicy::normal &&
+        channel.delay < first.delay + slow_entry_skew && get_presumed_capacity(channel) > 2 * real_time_rate)
+      return channel.index;
+  }
+  return std::nullopt;
 }
 
 // What the faster channels carry then waits for the dominant one at the receiver.
@@ -134,12 +153,17 @@ void move_dominant_channel_first(Schedule& schedule) {
   if (dominant != schedule.assignments.end()) std::rotate(schedule.assignments.begin(), dominant, dominant + 1);
 }
 
+double get_numbered_capacity(const Schedule& schedule) {
+  double capacity = 0;
+  for (const Assignment& assignment : schedule.assignments)
+    capacity += assignment.is_slow ? 0 : assignment.channel.capacity;
+  return capacity;
+}
+
 // This includes a channel that only its queue has made slow, since the stream still waits for that queue. The
 // assignments are in order of preference.
 void mark_replaceable_channels(Schedule& schedule) {
-  double head_capacity = 0;
-  for (const Assignment& assignment : schedule.assignments)
-    head_capacity += assignment.is_slow ? 0 : assignment.channel.capacity;
+  const double head_capacity = get_numbered_capacity(schedule);
   for (const auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
     const Duration base_skew = channel.base_feedback_delay - schedule.assignments.front().channel.base_feedback_delay;
     const double other_capacity = head_capacity - (is_slow ? 0 : channel.capacity);
@@ -148,7 +172,9 @@ void mark_replaceable_channels(Schedule& schedule) {
   }
 }
 
-void set_thresholds(Schedule& schedule, Scheduling scheduling) {
+void set_thresholds(Schedule& schedule, double real_time_rate) {
+  // The share of the numbered channels that remains for transfers.
+  const double transfer_share = std::max(1 - real_time_rate / get_numbered_capacity(schedule), 1 - real_time_share);
   bool is_ramping = false;
   double capacity = 0;
   Duration head_feedback_delay{};
@@ -157,16 +183,16 @@ void set_thresholds(Schedule& schedule, Scheduling scheduling) {
     const ChannelSnapshot& channel = assignment.channel;
     Duration threshold_time{};
     for (const Assignment* faster = schedule.assignments.data(); faster != &assignment && !faster->is_slow; ++faster) {
-      const Duration time =
-          get_threshold_time(assignment, faster->channel, schedule.assignments.front().channel, scheduling);
+      const Duration time = get_threshold_time(assignment, faster->channel, schedule);
       threshold_time = std::max(threshold_time, time);
-      const double bytes = get_presumed_capacity(faster->channel) * to_seconds(time);
+      const double bytes =
+          get_presumed_capacity(faster->channel) * to_seconds(time) * (assignment.is_slow ? transfer_share : 1);
       assignment.threshold_bytes = std::max(assignment.threshold_bytes + static_cast<size_t>(bytes), max_packet_size);
     }
     // After a congestion signal CUBIC keeps 70% of its window, which must still fill the channel and the threshold.
     if (!assignment.is_slow) head_feedback_delay = std::max(head_feedback_delay, channel.feedback_delay);
     limits.target = std::max(limits.target, min_queue_target + threshold_time * 3 / 2 + head_feedback_delay / 2);
-    limits.needs_tail_drop = limits.needs_tail_drop || (assignment.is_slow && scheduling == Scheduling::late_binding);
+    limits.needs_tail_drop = limits.needs_tail_drop || assignment.is_slow;
     capacity += channel.capacity;
     is_ramping = is_ramping || channel.is_accelerating;
   }
@@ -176,7 +202,7 @@ void set_thresholds(Schedule& schedule, Scheduling scheduling) {
 
 }  // namespace
 
-DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, Scheduling scheduling, double max_rate) {
+DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, double max_rate) {
   const ChannelSnapshot& first = schedule.assignments.front().channel;
   DelayFloorLimits limits{.rtt = first.base_feedback_delay, .first_capacity = first.capacity};
   // Something else limits a flow that has never filled its first channel.
@@ -184,10 +210,9 @@ DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, Scheduling sch
   double capacity = 0;
   double step_capacity = first.mean_capacity;
   for (const auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
-    if (channel.policy != first.policy || (is_slow && scheduling != Scheduling::late_binding)) continue;
     capacity += channel.is_starting ? std::max(first.capacity, get_presumed_capacity(channel)) : channel.mean_capacity;
     if (std::min(capacity, max_rate) < (1 + min_step_gain) * step_capacity) continue;
-    const Duration delay = is_slow ? get_lead_time(channel) : channel.delay - first.delay;
+    const Duration delay = is_slow ? get_lead_time(channel, schedule) : channel.delay - first.delay;
     limits.steps.push_back({delay, std::exchange(step_capacity, capacity)});
   }
   limits.total_capacity = capacity;
@@ -196,14 +221,22 @@ DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, Scheduling sch
 
 Schedule make_schedule(std::span<const ChannelSnapshot> channels, const QueueSummary& queue, ChannelClasses previous) {
   Schedule schedule{.classes = previous};
+  schedule.receipt_delay =
+      queue.real_time_rate > 0 ? immediate_receipt_interval : get_receipt_delay(ReceiptMode::normal);
   ChannelPolicy primary_policy = ChannelPolicy::backup;
   for (const ChannelSnapshot& channel : channels) primary_policy = std::min(primary_policy, channel.policy);
   Duration failed_delay = Duration::max();
   const ChannelSnapshot* fastest = nullptr;
   for (const ChannelSnapshot& channel : channels) {
     if (channel.policy > std::max(primary_policy, ChannelPolicy::metered) || !channel.has_delay) continue;
-    if (channel.is_usable) schedule.assignments.push_back({channel, contains_channel(previous.slow, channel)});
-    if (channel.policy != primary_policy) continue;
+    const bool is_overflow = channel.policy != primary_policy;
+    schedule.has_metered_channel = schedule.has_metered_channel || (is_overflow && channel.is_usable);
+    if (is_overflow && !queue.needs_metered_channels) {
+      set_membership(schedule.classes.slow, channel, false);
+    } else if (channel.is_usable) {
+      schedule.assignments.push_back({channel, contains_channel(previous.slow, channel)});
+    }
+    if (is_overflow) continue;
     if (!channel.is_usable) {
       failed_delay = std::min(failed_delay, channel.delay);
     } else if (fastest == nullptr || channel.delay < fastest->delay) {
@@ -212,7 +245,7 @@ Schedule make_schedule(std::span<const ChannelSnapshot> channels, const QueueSum
   }
   if (fastest == nullptr) return {.classes = previous};
 
-  const ChannelSnapshot& dominant = select_dominant_channel(schedule, *fastest);
+  const ChannelSnapshot dominant = select_dominant_channel(schedule, *fastest);
   schedule.classes.dominant = get_channel_bit(dominant.index);
   // The head of the queue waits for a failed channel because of the others' delay, but not of their past failures.
   const bool has_failure = failed_delay < fastest->delay;
@@ -220,10 +253,15 @@ Schedule make_schedule(std::span<const ChannelSnapshot> channels, const QueueSum
       has_failure ? std::min(fastest->delay, failed_delay + fastest->failure_cost) : fastest->delay;
   const Duration dominant_delay =
       has_failure && !contains_channel(previous.dominant & ~previous.slow, dominant) ? head_delay : dominant.delay;
-  for (auto& [channel, is_slow, threshold_bytes] : schedule.assignments)
+  double usual_capacity = 0;
+  for (auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
     is_slow = channel.delay > std::max(head_delay + (is_slow ? slow_exit_skew : slow_entry_skew), dominant_delay);
-  if (queue.scheduling == Scheduling::late_binding && queue.call != CallKind::none)
-    protect_call(schedule, queue, *fastest);
+    if (channel.policy != primary_policy) continue;
+    schedule.primary_capacity += get_presumed_capacity(channel);
+    schedule.near_capacity += is_slow ? 0 : std::min(get_presumed_capacity(channel), get_usual_capacity(channel));
+    usual_capacity += is_slow ? 0 : get_usual_capacity(channel);
+  }
+  if (queue.real_time_rate > 0 || queue.has_tunneled_call) select_numbered_channels(schedule, queue, primary_policy);
   for (const Assignment& assignment : schedule.assignments)
     set_membership(schedule.classes.slow, assignment.channel, assignment.is_slow);
   std::ranges::sort(schedule.assignments, {}, [](const Assignment& assignment) {
@@ -232,8 +270,14 @@ Schedule make_schedule(std::span<const ChannelSnapshot> channels, const QueueSum
   const Assignment& first = schedule.assignments.front();
   if (first.is_slow || first.channel.policy != primary_policy) return {.classes = schedule.classes};
   mark_replaceable_channels(schedule);
+  schedule.flow_limits = {.max_real_time_rate = static_cast<float>(real_time_share * usual_capacity),
+                          .times_unknown_flows = dominant.mean_capacity > get_usual_capacity(*fastest)};
+  // A window of twice the lowest round trip then covers the lead time.
+  if (contains_channel(schedule.classes.slow, dominant) && dominant.mean_capacity > get_usual_capacity(first.channel))
+    schedule.flow_limits.handshake_delay = get_lead_time(dominant, schedule) / 2;
   if (queue.needs_steady_delay) move_dominant_channel_first(schedule);
-  set_thresholds(schedule, queue.scheduling);
+  if (queue.real_time_rate > 0) schedule.duplicate_channel = select_duplicate_channel(schedule, queue.real_time_rate);
+  set_thresholds(schedule, queue.real_time_rate);
   return schedule;
 }
 

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "multilink/delay_floor.h"
-#include "multilink/flow_profile.h"
+#include "multilink/flow_limits.h"
 #include "multilink/link_options.h"
 #include "multilink/queue_manager.h"
 #include "wire/frames.h"
@@ -20,6 +21,8 @@ struct ChannelSnapshot {
   bool has_delay = true;
   // The channel has sent within the last few milliseconds.
   bool is_in_use = false;
+  // Its pacer has been the limit within the last seconds.
+  bool was_recently_full = false;
   // These three are the values of RateController.
   bool is_accelerating = false;
   bool is_starting = false;
@@ -28,6 +31,9 @@ struct ChannelSnapshot {
   Duration delay{};
   // The expected cost of losses and stalls.
   Duration failure_cost{};
+  // These two are the values of ChannelSender, which remembers them for longer.
+  bool has_random_loss = false;
+  Duration recent_stall_time{};
   // The time from sending a datagram to its receipt, with and without queueing.
   Duration feedback_delay{};
   Duration base_feedback_delay{};
@@ -46,13 +52,15 @@ struct ChannelClasses {
   ChannelMask dominant = 0;
 };
 
-// What the queue knows about calls and other sparse flows.
+// What the queue knows about its flows.
 struct QueueSummary {
-  Scheduling scheduling = Scheduling::late_binding;
-  CallKind call = CallKind::none;
+  // The bytes per second of the real-time flows together.
+  double real_time_rate = 0;
+  bool has_tunneled_call = false;
   // The next packets include one by which its sender measures the round trip.
   bool needs_steady_delay = false;
-  size_t queued_bytes = 0;
+  // The value of SaturationMeter::is_full().
+  bool needs_metered_channels = false;
 };
 
 // How one channel may be used now.
@@ -68,13 +76,24 @@ struct Schedule {
   // The channels that may carry data: the ones that are not slow in order of preference, and then the slow ones.
   boost::container::static_vector<Assignment, max_channel_count> assignments;
   QueueLimits queue_limits;
+  FlowLimits flow_limits;
   ChannelClasses classes;
+  // How long the peer may keep the receipt for a payload.
+  Duration receipt_delay{};
+  // The channel that carries a copy of each real-time packet.
+  std::optional<ChannelIndex> duplicate_channel;
+  // The capacity of the channels with the cheapest policy that are not slow by their delay, and of all with that
+  // policy.
+  double near_capacity = 0;
+  double primary_capacity = 0;
+  // A metered channel works beside unmetered ones. It is assigned only for QueueSummary::needs_metered_channels.
+  bool has_metered_channel = false;
 };
 
 // Orders the usable channels by predicted arrival time and policy. `previous` gives the classes their hysteresis.
 Schedule make_schedule(std::span<const ChannelSnapshot> channels, const QueueSummary& queue, ChannelClasses previous);
 
 // Requires a schedule with at least one assignment. `max_rate` is the rate plan in bytes per second.
-DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, Scheduling scheduling, double max_rate);
+DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, double max_rate);
 
 }  // namespace stackbond

@@ -89,12 +89,6 @@ SendBuffer::Entry& SendBuffer::append_entry(const QueuedPacket& packet) {
   return entry;
 }
 
-SequenceNumber SendBuffer::add_packet(const QueuedPacket& packet) {
-  const SequenceNumber sequence = get_range().end;
-  set_pending(sequence, append_entry(packet));
-  return sequence;
-}
-
 Transmission SendBuffer::add_sent_packet(const QueuedPacket& packet, TimePoint now) {
   const SequenceNumber sequence = get_range().end;
   return start_attempt(sequence, append_entry(packet), now);

@@ -107,8 +107,6 @@ class SendBuffer {
   SendBuffer& operator=(const SendBuffer&) = delete;
   ~SendBuffer() { release_below(get_range().end); }
 
-  // Numbers `packet` and makes it pending.
-  SequenceNumber add_packet(const QueuedPacket& packet);
   // Numbers `packet` and starts to send it.
   Transmission add_sent_packet(const QueuedPacket& packet, TimePoint now);
   // Starts to send the lowest pending packet. Abandons those that were lost repeatedly and first sent before

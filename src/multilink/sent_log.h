@@ -7,6 +7,9 @@
 
 namespace stackbond {
 
+// A sender that needs its receipts soon requests ReceiptMode::immediate this often.
+inline constexpr Duration immediate_receipt_interval = 10ms;
+
 // The longest time for which a receiver delays the receipt of a datagram, by ReceiptMode.
 inline constexpr std::array<Duration, 5> receipt_delays{0ms, 120ms, 60ms, 25ms, 0ms};
 

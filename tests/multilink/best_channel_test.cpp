@@ -95,7 +95,9 @@ TEST_P(BestChannelTest, APolicerIsNotTakenForRandomLoss) {
     pair->run_for(2s);
     const UdpFlow& call = add_call(sender);
     add_tcp_flows(sender);
-    EXPECT_GT(measure_goodput(20s), 0.8 * (mbps + 25)) << mbps;
+    // Beside a call one channel uses late binding, and CUBIC's window takes seconds to cover its lead time.
+    pair->run_for(8s);
+    EXPECT_GT(measure_goodput(12s), 0.8 * (mbps + 25)) << mbps;
     EXPECT_LT(get_status(0).lost_datagrams, get_status(0).sent_datagrams / 20) << mbps;
     EXPECT_LT(call.get_delay(99), 80ms) << mbps;
   }

@@ -20,7 +20,7 @@ class DelayFloorTest : public testing::Test {
   double rate = full_rate;
   bool is_heavy = true;
   TimePoint now;
-  DelayFloor floor{now};
+  DelayFloor floor{now, /*may_rise=*/true};
   bool is_kept = true;
 };
 
@@ -62,6 +62,16 @@ TEST_F(DelayFloorTest, StaysAtZeroUnlessTheFastChannelsAreFull) {
   rate = full_rate / 2;
   send_for(60s);
   EXPECT_EQ(floor.get_duration(now), 0ms);
+}
+
+TEST_F(DelayFloorTest, KeepsTheDelayOfTheHandshakeAndNeverRaisesItForQuic) {
+  floor = DelayFloor(now, /*may_rise=*/false, 100ms);
+  for (int second = 0; second < 60; ++second) {
+    EXPECT_EQ(floor.get_duration(now), 100ms) << second;
+    is_heavy = second > 5;
+    send_for(1s);
+    EXPECT_TRUE(is_kept) << second;
+  }
 }
 
 TEST_F(DelayFloorTest, SurvivesAPauseOfTheSender) {

@@ -217,7 +217,9 @@ TEST_F(FlowQueueTest, BatchesSlowTransfersTogetherButNeverACall) {
     enqueue_packets(1, make_packet(static_cast<uint8_t>(1 + step % 4), 1400));
     longest_wait = std::max(longest_wait, queue.get_batch_time() - now);
     if (step % 4 != 0) continue;
-    enqueue_packets(1, make_packet(9, 200));
+    Bytes call = make_packet(9, 200);
+    call[9] = 17;
+    enqueue_packets(1, call);
     EXPECT_LE(queue.get_batch_time(), now);
   }
   EXPECT_EQ(longest_wait, LinkOptions().batch_delay / 4);
@@ -240,15 +242,19 @@ TEST_F(FlowQueueTest, AppliesTheDelayFloorOnlyToALongHeavyFlow) {
   EXPECT_EQ(dequeue_port(), 2);
 }
 
-TEST(IpPacketTest, TakesTcpAndQuicAsResponsive) {
+TEST(IpPacketTest, FindsTheHandshakesOfTcpAndQuicOnAnyPort) {
   Bytes packet = make_packet(1);
-  EXPECT_TRUE(identify_flow(packet).is_responsive);
+  EXPECT_FALSE(identify_flow(packet).is_handshake);
+  packet[33] = 2;
+  EXPECT_TRUE(identify_flow(packet).is_handshake);
   packet[9] = 17;
-  EXPECT_FALSE(identify_flow(packet).is_responsive);
-  for (const size_t offset : {20, 22}) {
-    Bytes quic_packet = packet;
-    boost::endian::store_big_u16(&quic_packet[offset], 443);
-    EXPECT_TRUE(identify_flow(quic_packet).is_responsive);
+  boost::endian::store_big_u16(&packet[22], 443);
+  EXPECT_FALSE(identify_flow(packet).is_handshake);
+  packet[28] = 0xc3;
+  for (const uint32_t version : {0U, 1U, 0x6b3343cfU, 0x12345678U}) {
+    boost::endian::store_big_u32(&packet[29], version);
+    packet[23] = static_cast<uint8_t>(version);
+    EXPECT_EQ(identify_flow(packet).is_handshake, version == 1 || version == 0x6b3343cf) << version;
   }
 }
 

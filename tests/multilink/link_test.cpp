@@ -64,33 +64,12 @@ TEST_P(LinkTest, ATinyFastChannelDoesNotLimitALargeSlowOne) {
   EXPECT_LT(call.get_delay(50), 75ms);
 }
 
-TEST_P(LinkTest, EarliestArrivalFillsASlowChannelAtItsDelay) {
-  start_with_options({.channels = make_small_skewed_site(), .link = {.scheduling = Scheduling::earliest_arrival}});
-  add_tcp_flows(sender);
-  UdpFlow& call = add_call(sender);
-  pair->run_for(20s);
-  call.reset_statistics();
-  EXPECT_GT(measure_goodput(20s), 0.9 * get_goodput_ceiling(make_small_skewed_site(), sender));
-  EXPECT_GT(call.get_delay(50), 250ms);
-}
-
 TEST_P(LinkTest, AppliesTheAgentsFifoSettingAtBothEnds) {
   start_with_options({.channels = make_two_channels(), .link = {.queue_discipline = QueueDiscipline::fifo}});
   add_udp_flow(sender, 30);
   const UdpFlow& call = add_call(sender);
   pair->run_for(2s);
   EXPECT_GT(call.get_delay(50), 200ms);
-}
-
-TEST_P(LinkTest, DuplicatesSparseFlowsOnRequest) {
-  start_with_options({.channels = make_two_channels(), .link = {.duplicates_sparse_flows = true}});
-  pair->run_for(1s);
-  UdpFlow& call = add_call(sender);
-  pair->run_for(1s);
-  pair->get_path(sender, 0).options.loss_percent = 100;
-  pair->run_for(300ms);
-  EXPECT_LT(call.get_delay(100), 27ms);
-  EXPECT_LT(call.get_max_gap(), 40ms);
 }
 
 TEST_P(LinkTest, ToleratesJitterAndReordering) {

@@ -19,9 +19,7 @@ class RandomFaultsTest : public LinkPairTest {
       options.channels.back().policy = static_cast<ChannelPolicy>(draw_below(3) * draw_below(2));
     }
     options.link = {.batch_delay = draw_duration(10ms),
-                    .queue_discipline = static_cast<QueueDiscipline>(draw_below(2)),
-                    .scheduling = static_cast<Scheduling>(draw_below(2)),
-                    .duplicates_sparse_flows = draw_below(2) == 0};
+                    .queue_discipline = static_cast<QueueDiscipline>(draw_below(2))};
     return options;
   }
 

@@ -79,7 +79,9 @@ TEST_F(SchedulerTest, AChannelThatHasJustFailedKeepsTheHeadOffSlowAndBackupChann
 TEST_F(SchedulerTest, AMeteredChannelTakesOnlyOverflow) {
   add_channel(8, 10ms).policy = ChannelPolicy::metered;
   add_channel(8, 20ms);
-  EXPECT_EQ(describe_schedule(), "1, 0 after 100 KB");
+  EXPECT_EQ(describe_schedule(), "1");
+  queue.needs_metered_channels = true;
+  EXPECT_EQ(describe_schedule(), "1, 0 after 5 KB");
 }
 
 TEST_F(SchedulerTest, ATransferStartsOnTheChannelThatWillCarryMostOfIt) {
@@ -97,10 +99,10 @@ TEST_F(SchedulerTest, ATransferStartsOnTheChannelThatWillCarryMostOfIt) {
 TEST_F(SchedulerTest, AChannelThatWasNeverFullIsPresumedWideOnlyIfItIsNearAndTheFasterOneIsNarrow) {
   queue.needs_steady_delay = true;
   add_channel(16, 10ms);
-  ChannelSnapshot& unknown = add_channel(4, 25ms);
+  ChannelSnapshot& unknown = add_channel(4, 18ms);
   channels[0].is_starting = unknown.is_starting = true;
   // A window of two round trips reaches it anyway.
-  EXPECT_EQ(describe_schedule(), "0, 1 after 28 KB");
+  EXPECT_EQ(describe_schedule(), "0, 1 after 15 KB");
   channels[0].is_starting = false;
   set_delay(unknown, 32ms);
   EXPECT_EQ(describe_schedule(), "1, 0");
@@ -111,46 +113,68 @@ TEST_F(SchedulerTest, AChannelThatWasNeverFullIsPresumedWideOnlyIfItIsNearAndThe
   EXPECT_EQ(describe_schedule(), "0, 1 after 165 KB");
 }
 
-TEST_F(SchedulerTest, BesideACallTheHeadLeavesAChannelWithTooMuchDelay) {
-  for (const Duration delay : {10ms, 30ms, 60ms}) add_channel(8, delay);
-  EXPECT_EQ(describe_schedule(), "0, 1 after 15 KB, 2 after 60 KB");
-  queue.call = CallKind::plain;
-  EXPECT_EQ(describe_schedule(), "0, 1 after 15 KB, 2 slow after 220 KB");
+TEST_F(SchedulerTest, BesideARealTimeFlowOnlyTheBestChannelAndItsEqualsCarryNumbers) {
+  for (const Duration delay : {10ms, 14ms, 30ms}) add_channel(8, delay);
+  EXPECT_EQ(describe_schedule(), "0, 1 after 3 KB, 2 after 27 KB");
+  queue.real_time_rate = 10'000;
+  EXPECT_EQ(describe_schedule(), "0, 1 after 3 KB, 2 slow after 129 KB");
 }
 
-TEST_F(SchedulerTest, BesideACallTheHeadLeavesAChannelWithPeaksOfDelay) {
-  add_channel(4, 10ms).peak_delay = 60ms;
-  add_channel(8, 30ms);
-  queue.call = CallKind::plain;
-  EXPECT_EQ(describe_schedule(), "1, 0 slow after 60 KB");
+TEST_F(SchedulerTest, TheTailDelayCountsPeaksLossesAndStalls) {
+  queue.real_time_rate = 10'000;
+  for (const ChannelSnapshot& fault : std::vector<ChannelSnapshot>{
+           {.was_recently_full = true, .peak_delay = 30ms}, {.has_random_loss = true}, {.recent_stall_time = 50ms}}) {
+    channels = {fault};
+    channels[0].capacity = channels[0].mean_capacity = 5e6;
+    set_delay(channels[0], 20ms);
+    add_channel(8, 30ms);
+    EXPECT_TRUE(describe_schedule().starts_with("1, 0 slow"));
+    classes = {};
+  }
 }
 
-TEST_F(SchedulerTest, BesideACallTheHeadLeavesTheDominantChannelOnlyWhileTheQueueCoversItsLeadTime) {
+TEST_F(SchedulerTest, ARealTimeLoadThatExceedsTheBestChannelGetsTheNextOne) {
+  for (const Duration delay : {10ms, 30ms, 50ms}) add_channel(2, delay);
+  queue.real_time_rate = 300'000;
+  describe_schedule();
+  EXPECT_EQ(classes.slow, get_channel_bit(2));
+}
+
+TEST_F(SchedulerTest, RealTimePacketsAreDuplicatedOnlyAfterLossesAndOnANearUnmeteredChannelWithRoom) {
+  queue = {.real_time_rate = 300'000, .needs_metered_channels = true};
+  add_channel(20, 10ms);
+  add_channel(20, 310ms);
+  add_channel(20, 50ms).policy = ChannelPolicy::metered;
+  add_channel(3, 50ms);
+  add_channel(20, 60ms);
+  EXPECT_EQ(make_schedule(channels, queue, classes).duplicate_channel, std::nullopt);
+  channels[0].has_random_loss = true;
+  EXPECT_EQ(make_schedule(channels, queue, classes).duplicate_channel, 4);
+  channels.pop_back();
+  EXPECT_EQ(make_schedule(channels, queue, classes).duplicate_channel, std::nullopt);
+}
+
+TEST_F(SchedulerTest, BesideARealTimeFlowAConnectionIsHeldInsteadOfStartingOnTheDominantChannel) {
   add_channel(8, 10ms);
-  add_channel(72, 65ms);
-  queue = {.call = CallKind::plain, .needs_steady_delay = true, .queued_bytes = 500'000};
-  EXPECT_EQ(describe_schedule(), "1, 0");
-  queue.queued_bytes = 1'200'000;
-  EXPECT_EQ(describe_schedule(), "0, 1 slow after 115 KB");
-  queue.queued_bytes = 500'000;
-  EXPECT_EQ(describe_schedule(), "0, 1 slow after 115 KB");
-  queue.queued_bytes = 100'000;
-  EXPECT_EQ(describe_schedule(), "1, 0");
+  add_channel(72, 40ms);
+  EXPECT_EQ(make_schedule(channels, queue, classes).flow_limits.handshake_delay, 0ms);
+  queue.real_time_rate = 10'000;
+  EXPECT_GE(make_schedule(channels, queue, classes).flow_limits.handshake_delay, 30ms);
 }
 
 TEST_F(SchedulerTest, NoDelayFloorReachesForCapacityBeyondTheRatePlan) {
   add_channel(8, 10ms);
   add_channel(80, 310ms);
   const Schedule schedule = make_schedule(channels, queue, classes);
-  EXPECT_EQ(get_delay_floor_limits(schedule, Scheduling::late_binding, 2e6).steps.size(), 1);
-  EXPECT_EQ(get_delay_floor_limits(schedule, Scheduling::late_binding, 1e6).steps.size(), 0);
+  EXPECT_EQ(get_delay_floor_limits(schedule, 2e6).steps.size(), 1);
+  EXPECT_EQ(get_delay_floor_limits(schedule, 1e6).steps.size(), 0);
 }
 
 TEST_F(SchedulerTest, ATunnelWithACallLosesOnlyAChannelThatAddsLittle) {
   add_channel(80, 10ms);
   add_channel(40, 50ms);
   add_channel(8, 75ms);
-  queue.call = CallKind::tunneled;
+  queue.has_tunneled_call = true;
   EXPECT_EQ(describe_schedule(), "0, 1 after 300 KB, 2 slow after 1875 KB");
 }
 

@@ -8,12 +8,17 @@
 namespace stackbond {
 namespace {
 
+void add_pending_packet(SendBuffer& buffer, PoolAccount& account, size_t size) {
+  buffer.add_sent_packet({account.store_packet(Bytes(size), /*needs_copy=*/true)}, {});
+  buffer.restart();
+}
+
 TEST(SendBufferTest, TheRepairDeadlineOfAResentPacketStartsAtItsFirstTransmission) {
   PacketPool pool(1 << 20);
   PoolAccount account(pool);
   PayloadTable payloads;
   SendBuffer buffer(account, payloads, /*retains_packets=*/true);
-  buffer.add_packet({account.store_packet(Bytes(100), /*needs_copy=*/true)});
+  add_pending_packet(buffer, account, 100);
   const auto send_and_lose = [&](TimePoint now) {
     const std::optional<Transmission> transmission = buffer.start_lowest_pending(now - repair_deadline, now);
     if (transmission)
@@ -34,7 +39,7 @@ TEST(SendBufferTest, AnOldPacketIsAbandonedAtItsFifthLoss) {
   PoolAccount account(pool);
   PayloadTable payloads;
   SendBuffer buffer(account, payloads, /*retains_packets=*/true);
-  buffer.add_packet({account.store_packet(Bytes(100), /*needs_copy=*/true)});
+  add_pending_packet(buffer, account, 100);
   int loss_count = 0;
   for (; const auto transmission = buffer.start_lowest_pending(no_deadline, TimePoint(1s)); ++loss_count)
     buffer.repair_piece(Piece{.number = static_cast<uint32_t>(transmission->number), .attempt = transmission->attempt},
@@ -47,7 +52,7 @@ TEST(SendBufferTest, TimeoutsAloneNeverAbandonAPacket) {
   PoolAccount account(pool);
   PayloadTable payloads;
   SendBuffer buffer(account, payloads, /*retains_packets=*/true);
-  buffer.add_packet({account.store_packet(Bytes(100), /*needs_copy=*/true)});
+  add_pending_packet(buffer, account, 100);
   for (TimePoint now(1s); now < TimePoint(10s); now += 300ms) {
     const std::optional<Transmission> transmission = buffer.start_lowest_pending(now - repair_deadline, now);
     ASSERT_TRUE(transmission);
@@ -62,7 +67,7 @@ TEST(SendBufferTest, TheFirstRepairTakesAFastChannelEvenAfterTheDeadline) {
   PayloadTable payloads;
   SendBuffer buffer(account, payloads, /*retains_packets=*/true);
   for (int count = 0; count < 2; ++count) {
-    buffer.add_packet({account.store_packet(Bytes(max_packet_size), /*needs_copy=*/true)});
+    add_pending_packet(buffer, account, max_packet_size);
   }
   ASSERT_TRUE(buffer.has_pending_behind(0));
   const Transmission lost = buffer.start_lowest_pending(distant_past, TimePoint(1s)).value();

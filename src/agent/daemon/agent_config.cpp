@@ -45,10 +45,10 @@ AgentConfig read_agent_config(const ConfigFile& file) {
   if (const auto value = root.find("policy_routing")) config.has_policy_routing = value->to_bool();
   if (const auto value = root.find("first_routing_table"))
     config.first_routing_table = value->to_integer<uint32_t>(256, 32'000);
-  if (const auto value = root.find("scheduling")) {
-    options.link.scheduling = value->to_choice<Scheduling>({"late_binding", "earliest_arrival"});
-  }
-  if (const auto value = root.find("duplicate_sparse_flows")) options.link.duplicates_sparse_flows = value->to_bool();
+  // These two keys have no effect.
+  if (const auto value = root.find("scheduling"))
+    std::ignore = value->to_choice<int>({"late_binding", "earliest_arrival"});
+  if (const auto value = root.find("duplicate_sparse_flows")) std::ignore = value->to_bool();
   read_site_keys(root, config);
   const ConfigValue channels = root.get("channels");
   for (const ConfigValue& table : channels.to_array(1, max_channel_count)) read_channel(table, config);
