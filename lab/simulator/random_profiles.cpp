@@ -11,7 +11,8 @@ constexpr uint64_t profile_stream_index = 0x70726f66;
 
 // Every site has wan0 and wan1.
 std::string draw_profile_text(RandomStream& random) {
-  constexpr std::array second_channel_keys{"", "policy = 'metered'", "policy = 'backup'", "quota_gb = 1000"};
+  constexpr std::array second_channel_keys{"", "policy = 'metered'", "policy = 'backup'", "quota_gb = 1000",
+                                           "quota_gb = 0.001\nover_quota = 'backup'"};
   // The comment makes some documents longer than one part.
   return fmt::format(
       "#{}\nbatch_delay_ms = {}\n[[channels]]\ninterface = 'wan0'\nkind = 'dsl'\n[[channels]]\ninterface = "

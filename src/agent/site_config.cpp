@@ -129,8 +129,12 @@ void read_channel_keys(const ConfigValue& table, size_t index, AgentConfig& conf
   read_quota_keys(table, uplink);
 }
 
-void require_enabled_channel(const ConfigValue& channels, const AgentConfig& config) {
-  if (std::ranges::none_of(config.uplinks, &UplinkConfig::is_enabled)) channels.throw_error("no channel is enabled");
+void check_channels(const ConfigValue& root, const AgentConfig& config, bool has_all_channels) {
+  if (has_all_channels && std::ranges::none_of(config.uplinks, &UplinkConfig::is_enabled))
+    root.throw_error("no channel is enabled");
+  if (config.options.link.queue_discipline == QueueDiscipline::fifo &&
+      std::ranges::any_of(config.uplinks, &UplinkConfig::has_quota))
+    root.throw_error(R"(quota_gb needs queue_discipline = "fair", which tells calls from transfers)");
 }
 
 ProfiledConfig apply_profile(const AgentConfig& local_config, const std::string& origin, std::string_view text) {
@@ -149,9 +153,9 @@ ProfiledConfig apply_profile(const AgentConfig& local_config, const std::string&
       if (!interfaces.insert(interface.to_string()).second) interface.throw_error("an earlier channel has it too");
     }
     result.has_only_added_channels = !interfaces.empty() && known_count == 0;
-    // The group checks a profile without any router's channels.
-    if (!local_config.uplinks.empty()) require_enabled_channel(*channels, result.config);
   }
+  // The group checks a profile without any router's channels.
+  check_channels(root, result.config, /*has_all_channels=*/!local_config.uplinks.empty());
   file.reject_unknown_keys();
   return result;
 }

@@ -41,6 +41,7 @@ struct UplinkConfig {
   // `disabled` or `over_quota` if the channel must not dial.
   ChannelFailure closure = ChannelFailure::none;
 
+  [[nodiscard]] bool has_quota() const { return quota.quota_bytes > 0; }
   [[nodiscard]] bool is_enabled() const { return closure == ChannelFailure::none; }
   friend bool operator==(const UplinkConfig&, const UplinkConfig&) = default;
 };
@@ -69,7 +70,7 @@ void read_site_keys(const ConfigValue& root, AgentConfig& config);
 void read_channel_keys(const ConfigValue& table, size_t index, AgentConfig& config);
 // Appends a channel, with the `interface` of `table` if it has one.
 void append_channel(const ConfigValue& table, AgentConfig& config);
-void require_enabled_channel(const ConfigValue& channels, const AgentConfig& config);
+void check_channels(const ConfigValue& root, const AgentConfig& config, bool has_all_channels = true);
 
 struct ProfiledConfig {
   AgentConfig config;

@@ -22,8 +22,6 @@ constexpr std::chrono::days meter_retention{32};
 constexpr double downstream_ration_fraction = 0.7;
 constexpr double upstream_ration_fraction = 0.2;
 
-bool has_quota(const UplinkConfig& uplink) { return uplink.quota.quota_bytes > 0; }
-
 void apply_quota_state(QuotaState state, UplinkConfig& uplink, ChannelPolicy& policy) {
   if (state == QuotaState::available) return;
   const OverQuotaAction action = state == QuotaState::used_up ? uplink.quota.action : OverQuotaAction::calls_only;
@@ -81,14 +79,14 @@ void SiteController::poll_trial(Agent& agent, SiteHost& host, TimePoint now) {
 bool SiteController::update_meters(SiteHost& host, TimePoint now) {
   const std::vector<UplinkConfig>& uplinks = profiles_.get_config().uplinks;
   next_meter_time_ = no_deadline;
-  if (std::ranges::none_of(uplinks, has_quota)) return false;
+  if (std::ranges::none_of(uplinks, &UplinkConfig::has_quota)) return false;
   next_meter_time_ = now + meter_interval;
   const WallSeconds time = host.read_wall_clock();
   const bool is_clock_trusted = time >= min_plausible_date && now - clock_trust_delay >= service_start_time_;
   bool has_change = false;
   for (auto uplink = uplinks.begin(); uplink != uplinks.end(); ++uplink) {
     const auto is_same_meter = [&](const UplinkConfig& other) {
-      return has_quota(other) && other.interface == uplink->interface;
+      return other.has_quota() && other.interface == uplink->interface;
     };
     // Channels that share an interface have the cap of the first one.
     if (std::ranges::find_if(uplinks, is_same_meter) != uplink) continue;
@@ -119,7 +117,7 @@ void SiteController::update_config(Agent& agent, SiteHost& host, TimePoint now) 
 std::optional<QuotaStatus> SiteController::find_quota_status(const UplinkConfig& uplink) const {
   const std::vector<UplinkConfig>& uplinks = profiles_.get_config().uplinks;
   const auto capped_uplink = std::ranges::find_if(
-      uplinks, [&](const UplinkConfig& other) { return has_quota(other) && other.interface == uplink.interface; });
+      uplinks, [&](const UplinkConfig& other) { return other.has_quota() && other.interface == uplink.interface; });
   const auto meter = meters_.find(uplink.interface);
   if (capped_uplink == uplinks.end() || meter == meters_.end()) return std::nullopt;
   return QuotaStatus{meter->second.make_count(*capped_uplink), meter->second.get_state()};
@@ -147,7 +145,7 @@ double SiteController::compute_rationed_rate(const Agent& agent) const {
   std::optional<double> lowest_working_rate;
   for (ChannelIndex index = 0; index < config_.uplinks.size(); ++index) {
     const UplinkConfig& uplink = config_.uplinks[index];
-    if (config_.options.channel_policies[index] != ChannelPolicy::rationed || !has_quota(uplink)) continue;
+    if (config_.options.channel_policies[index] != ChannelPolicy::rationed || !uplink.has_quota()) continue;
     const double rate = meters_.at(uplink.interface).compute_paced_rate(uplink.quota);
     lowest_rate = std::min(rate, lowest_rate.value_or(rate));
     if (agent.get_channel_status(index).state == ChannelState::up)

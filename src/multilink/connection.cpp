@@ -74,7 +74,7 @@ void Connection::set_rate_limit(uint32_t kilobits_per_second) {
 }
 
 void Connection::set_rationed_rate(uint32_t bytes_per_second) {
-  rationed_rate_ = bytes_per_second;
+  sender_.set_rationed_rate(bytes_per_second);
   request_poll();
 }
 

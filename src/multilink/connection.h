@@ -194,7 +194,6 @@ class Connection : protected ReassemblerListener,
   bool uses_second_control_channel_ = false;
   AttachmentExchange attachments_;
   DocumentExchange documents_;
-  uint32_t rationed_rate_ = 0;
 };
 
 }  // namespace stackbond

@@ -146,7 +146,10 @@ Schedule DataSender::update_schedule(TimePoint now, bool needs_steady_delay) {
                              .needs_steady_delay = needs_steady_delay,
                              .needs_metered_channels = saturation_.is_full()};
   Schedule schedule = make_schedule({snapshots.data(), snapshots.size()}, summary, classes_);
-  if (!schedule.assignments.empty()) queue.set_flow_limits(schedule.flow_limits);
+  if (!schedule.assignments.empty()) {
+    const bool is_rationed = schedule.assignments.front().channel.policy == ChannelPolicy::rationed;
+    queue.set_flow_limits(schedule.flow_limits, is_rationed ? std::optional(rationed_rate_) : std::nullopt);
+  }
   if (const size_t backlog_bytes = queue.take_unresponsive_backlog(); schedule.has_metered_channel) {
     const auto get_time = [&](size_t bytes) {
       return scale_duration(1s, static_cast<double>(bytes) / schedule.primary_capacity);

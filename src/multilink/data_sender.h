@@ -40,6 +40,10 @@ class DataSender {
       : channels_(channels), output_(output), source_(pool, retains_packets, listener) {}
 
   void set_options(const LinkOptions& options) { source_.get_queue().set_options(options); }
+  void set_rationed_rate(uint32_t bytes_per_second) {
+    rationed_rate_ = bytes_per_second;
+    invalidate_schedule();
+  }
   // Makes every retained packet pending.
   void start_term(TimePoint now);
   // Call it when a channel is opened or changes its policy.
@@ -107,6 +111,8 @@ class DataSender {
   // Ends with each maintenance, and with each change of the channels.
   std::optional<LightRoute> light_route_;
   ChannelClasses classes_;
+  // See Connection::set_rationed_rate().
+  uint32_t rationed_rate_ = 0;
   uint64_t sent_bytes_ = 0;
   TimePoint last_data_time_ = distant_past;
   TimePoint next_prompt_receipt_time_ = distant_past;

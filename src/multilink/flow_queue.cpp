@@ -49,6 +49,13 @@ void FlowQueue::set_options(const LinkOptions& options) {
   batch_timer_.set_max_delay(options.batch_delay);
 }
 
+void FlowQueue::set_flow_limits(const FlowLimits& limits, std::optional<uint32_t> rationed_rate) {
+  flow_limits_ = limits;
+  if (ration_.set_rate(rationed_rate)) distribute_batch();
+  if (ration_.is_active())
+    flow_limits_.max_real_time_rate = std::min(limits.max_real_time_rate, ration_.get_max_real_time_rate());
+}
+
 // The packets of one flow must never wait in two queues. A single queue is not split, so that a peer which alternates
 // its settings cannot have the same packets moved again and again.
 void FlowQueue::update_discipline() {
@@ -101,8 +108,8 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   timed_packet_count_ += is_timed ? 1 : 0;
   bytes_ += packet.size();
   direct_bytes_ += packet.size();
-  const bool joins_batch = backlogged_flow_count_ == 0 && !is_backlog && !(has_delay_floor_ && flow.delay_floor) &&
-                           (batch_.empty() || flow.profile.is_bulk());
+  const bool joins_batch = backlogged_flow_count_ == 0 && !is_backlog && !ration_.is_active() &&
+                           !(has_delay_floor_ && flow.delay_floor) && (batch_.empty() || flow.profile.is_bulk());
   if (!joins_batch) distribute_batch();
   QueuedPacket& queued = joins_batch ? batch_.append_element() : append_to_flow(index, packet.size());
   queued.data = stored.data;
@@ -204,6 +211,7 @@ QueuedPacket FlowQueue::dequeue_by_deficit(const QueueLimits& limits, TimePoint 
     } else if (get_release_time(flow, now) > now) {
       hold_flow(list.pop_front(), now);
     } else if (const QueuedPacket packet = pop_managed_packet(flow, limits, now)) {
+      if (ration_.is_active() && !has_priority(flow)) ration_.charge_packet(packet.size, now);
       // A confirmed packet needs only a binding frame on the channels that the flows share here.
       if (!packet.is_preloaded || listener_.get_preload_status(packet) != PayloadStatus::confirmed) {
         flow.deficit -= packet.size;
@@ -275,6 +283,8 @@ void FlowQueue::drop_older_than(TimePoint time) {
   for (Flow& flow : flows_) {
     while (!flow.packets.empty() && flow.packets.front().enqueue_time < time) drop_expired_packet(flow);
   }
+  // has_ready_packet() needs a packet in each held flow.
+  if (!held_flows_.empty()) release_time_ = distant_past;
 }
 
 void FlowQueue::drop_expired_packet(Flow& flow) {
@@ -443,6 +453,7 @@ void FlowQueue::update_delay_floors(TimePoint now) {
 
 TimePoint FlowQueue::get_release_time(const Flow& flow, TimePoint now) const {
   if (flow.packets.empty()) return distant_past;
+  if (ration_.is_active() && !has_priority(flow)) return ration_.get_release_time(now);
   const QueuedPacket& packet = flow.packets.front();
   // If slow channels carry most of the flow, sending a payload again would save little time and fill a fast channel.
   if (packet.is_preloaded && flow.bytes > (dominance_ratio + 1) * flow.direct_bytes &&
@@ -479,7 +490,7 @@ FlowQueue::Flow* FlowQueue::find_longest_flow() {
 
 FlowQueue::Flow* FlowQueue::find_preload_flow(size_t lead_bytes) {
   const size_t flow_lead = get_flow_lead(lead_bytes);
-  if (direct_bytes_ <= flow_lead) return nullptr;
+  if (direct_bytes_ <= flow_lead || ration_.is_active()) return nullptr;
   distribute_batch();
   for (size_t count = std::min(flows_.size(), max_searched_flow_count); count > 0; --count, ++search_position_) {
     Flow& flow = flows_[search_position_ % flows_.size()];

@@ -18,6 +18,7 @@
 #include "multilink/ring_buffer.h"
 #include "multilink/send_buffer.h"
 #include "multilink/transfer_predictor.h"
+#include "multilink/transfer_ration.h"
 
 namespace stackbond {
 
@@ -59,7 +60,8 @@ class FlowQueue {
   void set_max_lead(size_t lead_bytes) { max_lead_bytes_ = lead_bytes; }
   [[nodiscard]] bool can_preload(size_t lead_bytes) { return find_preload_flow(lead_bytes) != nullptr; }
 
-  void set_flow_limits(const FlowLimits& limits) { flow_limits_ = limits; }
+  // See TransferRation for `rationed_rate`.
+  void set_flow_limits(const FlowLimits& limits, std::optional<uint32_t> rationed_rate = std::nullopt);
   // Returns whether data of TCP or QUIC has arrived since the last maintenance, or a large transfer is expected.
   [[nodiscard]] bool needs_delay_floor_limits() const {
     return !predictor_.empty() || std::ranges::any_of(flows_, [](const Flow& flow) { return flow.recent_bytes > 0; });
@@ -188,6 +190,7 @@ class FlowQueue {
   uint8_t tunneled_call_memory_ = 0;
   uint64_t real_time_rate_ = 0;
   FlowLimits flow_limits_;
+  TransferRation ration_;
   BatchTimer batch_timer_;
   // The keys of the first flows. Only the others are in flow_indexes_.
   std::array<uint16_t, first_key_count> first_keys_{};

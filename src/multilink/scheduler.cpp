@@ -223,7 +223,7 @@ Schedule make_schedule(std::span<const ChannelSnapshot> channels, const QueueSum
   Schedule schedule{.classes = previous};
   schedule.receipt_delay =
       queue.real_time_rate > 0 ? immediate_receipt_interval : get_receipt_delay(ReceiptMode::normal);
-  ChannelPolicy primary_policy = ChannelPolicy::backup;
+  ChannelPolicy primary_policy = ChannelPolicy::rationed;
   for (const ChannelSnapshot& channel : channels) primary_policy = std::min(primary_policy, channel.policy);
   Duration failed_delay = Duration::max();
   const ChannelSnapshot* fastest = nullptr;

@@ -41,5 +41,32 @@ TEST(ProfileSimulationTest, ASiteWithoutAStatusIsUnsupportedAndKeepsItsService) 
   finish_and_expect_pass(simulation);
 }
 
+// The first channel fails, and the download then reaches the second one's share of the quota.
+TEST(ProfileSimulationTest, ADataCapHoldsThroughAnOwnersCrashAndAPowerCut) {
+  constexpr double quota_bytes = 40e6;
+  // The period ends with the emulated date, so all of the quota is available.
+  SimulationPlan plan = make_profile_plan(1, 60s, "quota_gb = 0.04\nquota_reserve_gb = 0.004\nquota_reset_day = 16");
+  plan.scenario.traffic.rate_mbps = {10, 1};
+  plan.scenario.traffic.interactive_interval = 100ms;
+  add_fault(plan, FaultKind::channel_blackhole, 3s, std::nullopt).profile_index = dsl_profile;
+  add_fault(plan, FaultKind::server_crash, 8s, 1s, {0});
+  add_fault(plan, FaultKind::site_power_loss, 15s, 1s);
+  Simulation simulation(plan);
+  std::vector<Duration> call_times;
+  simulation.set_event_observer([&](const Event& event) {
+    const auto* delivery = std::get_if<PacketDelivered>(&event.data);
+    if (delivery != nullptr && delivery->packet.size == 200) call_times.push_back(event.time);
+  });
+  simulation.run_until(60s);
+  const QuotaStatus quota = query_site_views(simulation, 1).at(0).status.value().quotas.at(0);
+  EXPECT_EQ(quota.state, QuotaState::reserve);
+  EXPECT_NEAR(static_cast<double>(quota.count.used_bytes), 0.9 * quota_bytes, 0.02 * quota_bytes);
+  EXPECT_NEAR(std::ranges::count_if(call_times, [](Duration time) { return time > 50s; }), 200, 2);
+  const ledger::BundleRecord record = simulation.get_group().read_bundle_record(0);
+  EXPECT_GE(static_cast<double>(list_quota_counts(record).at(0).used_bytes), 0.8 * quota_bytes);
+  EXPECT_EQ(simulation.get_group().infrastructure.ledger.read_prefix(audit_prefix).size(), 1);
+  finish_and_expect_pass(simulation);
+}
+
 }  // namespace
 }  // namespace stackbond::lab

@@ -74,6 +74,7 @@ TEST(ApplyProfileTest, RefusesEachBadKeyWithItsLineAndCause) {
       {channel + "quota_gb = 1\nquota_reset_day = 32", "from 1 to 31"},
       {channel + "quota_gb = 1\nquota_reserve_gb = 2", "quota_reserve_gb exceeds quota_gb"},
       {channel + "enabled = false\n[[channels]]\ninterface = 'wan1'\nenabled = false", "no channel is enabled"},
+      {"queue_discipline = 'fifo'\n" + channel + "quota_gb = 1", R"(needs queue_discipline = "fair")"},
       {many_channels, "the router has 8 channels already"}};
   for (const auto& entry : cases) {
     EXPECT_THAT([&] { apply_profile(make_local_config(), "lte", entry.first); },

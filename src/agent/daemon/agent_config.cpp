@@ -52,7 +52,7 @@ AgentConfig read_agent_config(const ConfigFile& file) {
   read_site_keys(root, config);
   const ConfigValue channels = root.get("channels");
   for (const ConfigValue& table : channels.to_array(1, max_channel_count)) read_channel(table, config);
-  require_enabled_channel(channels, config);
+  check_channels(root, config);
   file.reject_unknown_keys();
   return config;
 }
