@@ -13,7 +13,7 @@ constexpr Duration first_status_timeout = 10s;
 }  // namespace
 
 void ManagedSite::start_term(TimePoint now) {
-  status_.reset();
+  is_status_current_ = false;
   sent_profile_id_.reset();
   has_sent_counts_ = false;
   term_start_time_ = now;
@@ -28,13 +28,14 @@ void ManagedSite::handle_status(OwnerLink& link, TimePoint now) {
   std::optional<SiteStatus> status = parse_site_status(link.get_peer_document());
   if (!status) return;
   status_ = std::move(status);
+  is_status_current_ = true;
   status_time_ = now;
   link.set_rationed_channels(status_->rationing.channels);
   link.set_rationed_rate(status_->rationing.bytes_per_second);
 }
 
 bool ManagedSite::send_settings(OwnerLink& link, const ProfileTable* profiles) {
-  if (!status_ || profiles == nullptr) return false;
+  if (!is_status_current_ || profiles == nullptr) return false;
   const auto entry = profiles->find(assignment_.profile_name);
   if (entry == profiles->end() && !assignment_.profile_name.empty()) return false;
   const ProfileId id = entry == profiles->end() ? ProfileId{} : entry->second.id;
@@ -52,7 +53,7 @@ bool ManagedSite::send_settings(OwnerLink& link, const ProfileTable* profiles) {
 }
 
 std::vector<QuotaCount> ManagedSite::take_unsaved_counts(const OwnerLink& link, TimePoint now) {
-  if (!status_) return {};
+  if (!is_status_current_) return {};
   const bool is_silent = now - link.get_last_receive_time() > max_site_silence;
   std::vector<QuotaCount> counts;
   bool is_due = false;
@@ -72,11 +73,12 @@ void ManagedSite::describe(const OwnerLink& link, TimePoint now, management::Own
   bundle.set_agent_version(to_printable_text(link.get_agent_version()));
   management::Site& description = *bundle.mutable_site();
   description.set_is_silent(now - link.get_last_receive_time() > max_site_silence);
-  if (!status_) {
+  if (!is_status_current_) {
     const bool omits_version = !link.get_channel_report().empty() && link.get_agent_version().empty();
-    return description.set_is_unmanaged(omits_version ||
-                                        link.get_last_receive_time() - term_start_time_ > first_status_timeout);
+    description.set_is_unmanaged(omits_version ||
+                                 link.get_last_receive_time() - term_start_time_ > first_status_timeout);
   }
+  if (!status_ || description.is_unmanaged()) return;
   SiteStatus status = *status_;
   status.uptime.seconds += static_cast<uint32_t>((now - status_time_) / 1s);
   description.set_status(to_byte_string(encode_document(status)));

@@ -28,8 +28,10 @@ class ManagedSite {
 
  private:
   SiteAssignment assignment_;
-  // Of the current term.
+  // That of an earlier term is still shown, or each change of keys would make the profile pending for a round trip.
   std::optional<SiteStatus> status_;
+  // The following are of the current term.
+  bool is_status_current_ = false;
   std::optional<ProfileId> sent_profile_id_;
   bool has_sent_counts_ = false;
   TimePoint term_start_time_;

@@ -46,7 +46,8 @@ TEST(ProfileSimulationTest, ADataCapHoldsThroughAnOwnersCrashAndAPowerCut) {
   constexpr double quota_bytes = 40e6;
   // The period ends with the emulated date, so all of the quota is available.
   SimulationPlan plan = make_profile_plan(1, 60s, "quota_gb = 0.04\nquota_reserve_gb = 0.004\nquota_reset_day = 16");
-  plan.scenario.traffic.rate_mbps = {10, 1};
+  // Each of the bursts' UDP flows is too fast for a call.
+  plan.scenario.traffic.rate_mbps = {10, 4};
   plan.scenario.traffic.interactive_interval = 100ms;
   add_fault(plan, FaultKind::channel_blackhole, 3s, std::nullopt).profile_index = dsl_profile;
   add_fault(plan, FaultKind::server_crash, 8s, 1s, {0});
