@@ -75,6 +75,8 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Policy routing at the site](agent_policy_routing.md)
 - [Which DNS answer the agent dials](server_addresses.md)
 - [The outage policy](outage_policy.md)
+- [Profiles travel as documents inside the session](site_profiles.md)
+- [The agent counts and enforces data caps](data_caps.md)
 - [A static agent](static_agent.md)
 
 ## Speed and overload
