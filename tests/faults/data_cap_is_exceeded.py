@@ -18,7 +18,7 @@ from fixture.system import log_message, poll_until, run_command, wait_until
 
 QUOTA_BYTES = 200_000_000
 RATES_MBPS = (10, 80)
-DOWNLOAD_SCRIPT = f"while true; do curl --silent --speed-time 2 --output /dev/null http://{CORE_ADDRESS}:8080/file; done"
+DOWNLOAD_SCRIPT = f"while true; do curl --silent --speed-time 2 -o /dev/null http://{CORE_ADDRESS}:8080/file; done"
 
 
 def shape_channel(site, index):
