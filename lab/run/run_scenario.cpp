@@ -103,11 +103,13 @@ void add_cpu_figures(const Scenario& scenario, const UsageSample& before, const 
   const double interrupt_seconds = after.interrupt_seconds - before.interrupt_seconds;
   if (scenario.servers.core_port != CorePortKind::geneve) seconds["gateway_interrupts"] = interrupt_seconds;
   if (isolates_cpus) seconds["cpu_set"] = after.busy_seconds - before.busy_seconds;
-  const double duration = to_seconds(scenario.duration - scenario.warmup);
-  report["busiest_thread_cpus"] = {
-      {"server", find_busiest_thread_seconds(before.server_threads, after.server_threads) / duration},
-      {"gateway", find_busiest_thread_seconds(before.gateway_threads, after.gateway_threads) / duration}};
-  const double gigabits = report["delivered_gbps"].get<double>() * duration;
+  const Duration interval = scenario.duration - scenario.warmup;
+  const Report threads{{"server", summarize_thread_cpus(before.server_threads, after.server_threads, interval)},
+                       {"gateway", summarize_thread_cpus(before.gateway_threads, after.gateway_threads, interval)}};
+  report["packet_thread_cpus"] = threads;
+  for (const auto& [role, summary] : threads.items())
+    report["busiest_thread_cpus"][role] = summary.is_null() ? Report() : summary.at("max");
+  const double gigabits = report["delivered_gbps"].get<double>() * to_seconds(interval);
   const double generator_seconds = after.lab_seconds - before.lab_seconds - interrupt_seconds;
   report["generator"]["cpu_seconds_per_gbit"] = gigabits > 0 ? Report(generator_seconds / gigabits) : Report();
 }

@@ -2,16 +2,26 @@
 
 #include <map>
 
+#include "lab/checker/report.h"
 #include "lab/deployment/deployment.h"
 
 namespace stackbond::lab {
 
-// The CPU seconds of each thread since its start, by thread identifier.
-using ThreadTimes = std::map<pid_t, double>;
+// Real seconds since a thread's start.
+struct ThreadSeconds {
+  double running = 0;
+  // The kernel samples this part of `running` at each tick.
+  double kernel = 0;
+  // Waiting for a CPU.
+  double run_queue = 0;
+};
 
-// Reads the threads of the running servers or gateways.
+// By thread identifier.
+using ThreadTimes = std::map<pid_t, ThreadSeconds>;
+
+// Reads the packet threads of the running servers or gateways.
 ThreadTimes read_thread_times(const Deployment& deployment, FabricHost::Role role);
-// Returns the most CPU seconds that one thread has used between the two readings.
-double find_busiest_thread_seconds(const ThreadTimes& before, const ThreadTimes& after);
+// Returns the distribution of the threads' CPU use between two readings, and the means of its parts.
+Report summarize_thread_cpus(const ThreadTimes& before, const ThreadTimes& after, Duration interval);
 
 }  // namespace stackbond::lab
