@@ -23,7 +23,7 @@ class PeakScenario:
     servers: Table = field(default_factory=dict)
     traffic: Table = field(default_factory=dict)
     # The CPUs that the deployment and the generator need in real time, with a reserve.
-    cpu_count: int = 156
+    cpu_count: int = 180
 
     def build_table(self, scenario_directory: Path) -> Table:
         scenario = tomllib.loads((scenario_directory / f"{self.reference_name}.toml").read_text())
@@ -56,6 +56,7 @@ PEAK_SCENARIOS = {
         REDIAL_STORM | {"at_s": 16, "duration_s": 1, "redial_window_s": 10}]),
     # Two servers crash before the measurement starts.
     "double_peak": PeakScenario(
-        "busy_hour", 11, [OWNER_CRASH | {"at_s": 5}] * 2, warmup_s=8, servers={"workers": 5, "gateway_threads": 10},
-        traffic={"down_mbps": 111000, "up_mbps": 9000}, cpu_count=320),
+        "busy_hour", 11, [OWNER_CRASH | {"at_s": 5}] * 2, warmup_s=8,
+        servers={"workers": 5, "gateways": 8, "gateway_threads": 8, "shards": 256},
+        traffic={"down_mbps": 111000, "up_mbps": 9000}, cpu_count=384),
 }
