@@ -22,6 +22,7 @@ class PeakScenario:
     # These replace keys of the scenario's tables.
     servers: Table = field(default_factory=dict)
     traffic: Table = field(default_factory=dict)
+    zones: Table = field(default_factory=lambda: {"count": 1})
     # The CPUs that the deployment and the generator need in real time, with a reserve.
     cpu_count: int = 180
 
@@ -31,12 +32,20 @@ class PeakScenario:
             group["dial_window_s"] = DIAL_WINDOW_S
         scenario["servers"] |= PEAK_SERVERS | self.servers
         scenario["traffic"] |= self.traffic
-        return scenario | {"duration_s": self.duration_s, "warmup_s": self.warmup_s, "faults": self.faults}
+        return scenario | {"duration_s": self.duration_s, "warmup_s": self.warmup_s, "zones": self.zones,
+                           "faults": self.faults}
 
 
 def make_channel_fault(kind: str, at_s: float, duration_s: float, group: str, percent: int, profile: str) -> Table:
     return {"kind": kind, "at_s": at_s, "duration_s": duration_s, "group": group, "sites_percent": percent,
             "profile": profile}
+
+
+def make_zone_scenario(fault: Table) -> PeakScenario:
+    """Half of the hosts fail. The load is a tenth of the peak, because the others could not carry all of it."""
+    return PeakScenario("owner_crash", 15, [fault | {"zone": 0, "at_s": 8}], servers={"max_bundles": 3600},
+                        traffic={"down_mbps": 5550, "up_mbps": 450}, cpu_count=72,
+                        zones={"count": 2, "round_trip_ms": 30, "loss_percent": 0.1})
 
 
 PEAK_SCENARIOS = {
@@ -54,9 +63,11 @@ PEAK_SCENARIOS = {
         {"kind": "gateway_crash", "at_s": 11, "duration_s": 4},
         make_channel_fault("channel_stall", 12, 4, "four_channel", 10, "satellite"),
         REDIAL_STORM | {"at_s": 16, "duration_s": 1, "redial_window_s": 10}]),
+    "zone_crash": make_zone_scenario({"kind": "zone_crash"}),
+    "zone_partition": make_zone_scenario({"kind": "zone_partition"}),
     # Two servers crash before the measurement starts.
     "double_peak": PeakScenario(
         "busy_hour", 11, [OWNER_CRASH | {"at_s": 5}] * 2, warmup_s=8,
-        servers={"workers": 5, "gateways": 8, "gateway_threads": 8, "shards": 256},
-        traffic={"down_mbps": 111000, "up_mbps": 9000}, cpu_count=384),
+        servers={"workers": 7, "gateways": 16, "gateway_threads": 8, "shards": 256},
+        traffic={"down_mbps": 111000, "up_mbps": 9000}, cpu_count=448),
 }
