@@ -267,9 +267,6 @@ void Account::fold_rows(Generation generation, uint64_t end_index, Term end_term
   corrections.clear();
   for (size_t index = 0; index + 1 < section->terms.size() && section->terms[index].key < end_term; ++index) {
     const TermRow& term = section->terms[index];
-    const auto is_corrected = [&](const GatewayRow& row) { return row.key.process == term.holder.writer.process; };
-    const bool is_limit_exceeded = section->terms.size() - index > max_term_count;
-    if (!term.holder.is_final && !is_limit_exceeded && std::ranges::any_of(section->gateways, is_corrected)) break;
     if (!term.holder.is_final) corrections.push_back({term.holder.writer});
     base.summary.append_term(term, corrections);
     base.end_term = {term.key.epoch, term.key.claim_index + 1};

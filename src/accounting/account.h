@@ -101,8 +101,8 @@ class Account {
   // them.
   void expire_passed_packets(Generation generation, const AccountReader& reader);
 
-  // Folds the gateway rows below `end_index`, and the terms below `end_term`. It keeps the latest term, the rows in
-  // which `process` has queued packets, and the terms that still correct a gateway row.
+  // Folds the gateway rows below `end_index`, and the terms below `end_term`. It keeps the latest term, and the rows
+  // in which `process` has queued packets.
   void fold_rows(Generation generation, uint64_t end_index, Term end_term, Incarnation process);
   // Folds the oldest rows, however recent, while there are too many.
   void limit_rows(Generation generation, Incarnation process);

@@ -162,7 +162,13 @@ TEST_F(GatewayCounters, FoldsOldRowsAndKeepsTheirFigures) {
   run_for(1s);
   const Account after = read_stored_account();
   EXPECT_EQ(after.get_sections().at(0).terms.size(), 1);
-  EXPECT_EQ(after.get_sections().at(0).gateways.size(), 1);
+  // The replaced holder's row stays, so its counts may return after any time.
+  ASSERT_EQ(after.get_sections().at(0).gateways.size(), 2);
+  GatewayRow late_row{.key = after.get_sections()[0].gateways[0].key, .entered_count = 7, .handed_count = 2};
+  late_row.queue_dropped_count = 5;
+  const Account late_copy({.key = Generation{1}, .gateways = {late_row}});
+  connect_trunk(first_owner).send_records(trunk::FinalAccount{ShardId{1}, bundle_id, late_copy.encode_bytes()});
+  EXPECT_EQ(get_counters().down().queue_dropped_packets(), 5);
   EXPECT_EQ(after.compute_totals(), before.compute_totals());
 }
 

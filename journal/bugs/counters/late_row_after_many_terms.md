@@ -7,6 +7,7 @@
 **Fix.** The fold keeps the row, and writes into it how many handed packets the folded terms explain. A late copy then adds its drops, and what it has handed beyond that number is `unconfirmed`.
 An absolute number and not the difference, because the late copy would otherwise be corrected twice. My first version showed the rest as `pending` once the same process held the shard again.
 
-Gateway rows are still folded after 10 to 20 minutes, or beyond 32.
+The sweep had the same effect on a holder that was cut off for over 10 to 20 minutes. After a takeover it now keeps the previous tenure's rows, about 30 bytes each, and no
+term waits for a row any more. Counts are still lost if the shard moves again and the holder stays away for a whole further sweep.
 
-**Tests.** `AccountTest.LateRowOfAReplacedHolderCountsAfterItsTermWasFolded` and the plan `holder_pauses_for_many_terms`.
+**Tests.** `GatewayCounters.FoldsOldRowsAndKeepsTheirFigures`, `AccountTest.LateRowOfAReplacedHolderCountsAfterItsTermWasFolded` and the plan `holder_pauses_for_many_terms`.

@@ -42,6 +42,7 @@ void ShardCounters::start_tenure(bool is_exact) {
   const uint64_t index = writer_.key.tenure_index = record.tenure_index();
   const bool is_resumed = std::exchange(served_tenure_index_, index) == index;
   const bool is_failover = !is_resumed && record.source() != ledger::ShardRecord::HANDOVER;
+  if (!is_resumed) fold_end_index_ = is_failover ? subtract_saturated(index, 1) : index;
   for (FencedBundle& bundle : fence_.get_bundles()) {
     BundleCounters& counters = bundle.counters;
     if (!is_exact) {
@@ -84,7 +85,7 @@ void ShardCounters::fold_rows() {
   }
   const size_t end_index = std::min(sweep_index_ + max_swept_bundles_per_tick, fence_.get_bundle_count());
   for (; sweep_index_ < end_index; ++sweep_index_)
-    fence_.get_bundles()[sweep_index_].counters.fold_rows(is_first_sweep_ ? 0 : served_tenure_index_);
+    fence_.get_bundles()[sweep_index_].counters.fold_rows(is_first_sweep_ ? 0 : fold_end_index_);
 }
 
 bool ShardCounters::is_saved(bool is_serving) const {

@@ -56,6 +56,8 @@ class ShardCounters {
   // SIZE_MAX before the first sweep of a tenure.
   size_t sweep_index_ = SIZE_MAX;
   bool is_first_sweep_ = true;
+  // A sweep keeps the rows of this tenure and later ones. A replaced holder may be cut off for any time.
+  uint64_t fold_end_index_ = 0;
 };
 
 }  // namespace stackbond
