@@ -170,6 +170,17 @@ TEST_F(GatewayCounters, FoldsOldRowsAndKeepsTheirFigures) {
   connect_trunk(first_owner).send_records(trunk::FinalAccount{ShardId{1}, bundle_id, late_copy.encode_bytes()});
   EXPECT_EQ(get_counters().down().queue_dropped_packets(), 5);
   EXPECT_EQ(after.compute_totals(), before.compute_totals());
+
+  // A known issue: after the next change of the holder, that row is folded too.
+  run_for(1s);
+  restart_gateway();
+  run_for(std::chrono::minutes(11));
+  ++late_row.entered_count;
+  ++late_row.queue_dropped_count;
+  const Account later_copy({.key = Generation{1}, .gateways = {late_row}});
+  connect_trunk(first_owner).send_records(trunk::FinalAccount{ShardId{1}, bundle_id, later_copy.encode_bytes()});
+  EXPECT_EQ(get_counters().down().queue_dropped_packets(), 5)
+      << "If it is fixed, expect 6 and remove its documented row.";
 }
 
 TEST_F(GatewayCounters, SavesTheUsageOnRequest) {
