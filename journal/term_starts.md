@@ -17,7 +17,7 @@ The site has both.
 
 Its attachment lists the last three earlier terms, each with both numbers.
 
-- **Write bound.** The account in `ClaimAccepted` names each term's writer. If the new term has no position, the earlier terms of the same writer had none either, so the site's
+- **Write bound.** The account in `ClaimAccepted` names each term's writer. If the new term has no position, the terms of the tenures since the latest takeover had none either, so the site's
   start of any of them is a bound. The trunk needs no new field. The owner waits one round trip for the attachment, and only if the account has such a term and a bit in the settings says that it would help.
 - **Counts.** The owner writes the settled count into the rows of the terms without a report, if a holder has failed. The guess (`silent_count`) is deleted.
 
@@ -26,6 +26,7 @@ Its attachment lists the last three earlier terms, each with both numbers.
 | Option | Why |
 |---|---|
 | The holder names its first term, and any later term of the site is a bound | A new holder whose watch lags can grant an old epoch, after its predecessor has written packets of the next one. Only exact membership is safe. |
+| Only the terms of the same writer | My first version. In seed 1131001088 a handover came between the two owners. |
 | Send the starts with each settings frame | A frame that 0.3.0 ignores must end its datagram, and the settings begin one. |
 | Send the attachment before the settings are confirmed | The largest attachment and the repeated frames exceed 548 bytes. |
 | Apply the guess only if the failed holder's owner has failed too | It fixes both seeds, and still guesses when three processes fail. |

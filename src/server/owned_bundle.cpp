@@ -4,6 +4,7 @@
 #include "base/timing.h"
 #include "ledger/account_record.h"
 #include "server/bundle_description.h"
+#include "server/unwritten_terms.h"
 #include "wire/handshake.h"
 
 namespace stackbond {
@@ -21,17 +22,6 @@ CountMark make_count_mark(const Account& account) {
       std::max(session.position, session.up_delivered.get_total() + session.up_undelivered_count) +
       session.report.value_or(SiteReport()).queue_dropped_count;
   return CountMark::from_totals(totals.up.count_packets() - session_count, totals.failover_count);
-}
-
-// The last of `terms` has started without a position, so its holder has written nothing of the session in this tenure.
-std::vector<Term> list_unwritten_terms(std::span<const TermRow> terms) {
-  std::vector<Term> keys;
-  for (const TermRow& term : terms) {
-    const TermRow& last = terms.back();
-    if (term.key < last.key && term.session_id == last.session_id && term.holder.writer == last.holder.writer)
-      keys.push_back(term.key);
-  }
-  return keys;
 }
 
 }  // namespace
