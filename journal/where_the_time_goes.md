@@ -17,6 +17,9 @@ and 48 hosts of 2 cores ran the 40,000 sites, which dialed the servers' own addr
 tunnels in user space, with a round trip of 2 ms and about 1 Gbit/s per pair, so the traffic was 1 to 2 Gbit/s and not 60. A crash is SIGSTOP, which is silent. Its time is known to about 0.1 s.
 `stackbond-lab merge` computes the figures (`phases`), from the sites' records, a watch of the ledger, and the kernel's accounting of each thread, sampled every 100 ms.
 
+**The whole traffic:** one 32-vCPU machine in [dilated time](time_dilation.md), with plain IP and an MTU of 1,500. No set of machines here carries 60 Gbit/s in real time.
+[peak_runs.md](peak_runs.md) has those runs.
+
 ## The table
 
 "Servers done" is when half, 90% and all of the servers had started their last site's term. The shares are those of a server's threads up to that 90%. "Kernel" is mostly
@@ -24,6 +27,8 @@ sending and receiving. Servers use no disk.
 
 | Phase | Took | Limit | Servers done: half, 90%, last | One site: median, p99 | Worker: user, kernel, queued, asleep | Ledger: CPU, disk | Waiting for | Why the last were last |
 |---|---|---|---|---|---|---|---|---|
+| The peak through all faults (P): CPU time per Gbit | 1.67 s; 1.42 to 1.47 on a quiet machine without faults | 0.37 s | A stream has no end. Workers' load: median 0.82, 90% 0.89, most 0.93 CPUs | A call's added delay: 9, 39 ms | 38, 41%, and 21% idle | 5% of all CPU time, no disk | Nothing: it computes. Servers take 54% of the time, gateways 29% and their interrupts 12%. | No tail: the busiest worker has 14% more load than the median. |
+| An owner of 1,673 crashes at the peak (P) | 0.63 s | 0.34 s | Sites, not servers: 0.28, 0.32, 0.63 s | 283, 397 ms | As above | | The silence timeout | Not traced |
 | 40,000 dial in 20 s (A) | 20.17 s | 20.03 s; one site 34 ms | 20.07, 20.09, 20.17 s | 69, 180 ms | 5, 7, 6, 82% | 38, 42% | The sites' schedule. One site waits 41 ms for its commit, and 27 ms for the answer. | A slower machine: the last server had fewer sites than the mean. |
 | 30,000 redial in 20 s (A) | 20.24 s | 20.06 s; one site 58 ms | 20.14, 20.15, 20.24 s | 125, 434 ms | 6, 8, 6, 80% | 25, 24% | The schedule. One site waits 95 ms for its commit, which a busy client defers by up to 45 ms. | The same server |
 | 30,000 redial in 5 s (B) | 6.42 s | 5.06 s | 6.38, 6.42, 6.42 s | 164, 397 ms | 7, 9, 9, 75% | 32, 29% | The schedule, and commits: 123 ms | One site host stalled; the late joins that the report lists are all its own. |
@@ -31,13 +36,15 @@ sending and receiving. Servers use no disk.
 | The same (C) | 1.06 s | 0.34 s | 0.90, 0.95, 1.06 s | 774, 913 ms | 6, 8, 6, 80% | 14, 10% | The eviction: 637 ms | Two-channel sites: 12 of the slowest 17, and 19% of all |
 | 8 of 24 crash, 13,375 orphans (B) | **3.04 s** | 0.77 s | 2.50, 2.77, 3.04 s | 979, 2,212 ms | 13, 15, 13, 59% | 25, 14% | The eviction: 301 ms, but about 1 s for two servers. Commits: 422 ms, p99 1,384. | Two-channel sites (82 of the slowest 134) searched for a live address for up to 2 s. |
 
-The limits count the work that no design avoids. A dial is one round trip of DSL (24 ms) and 10 ms for a bid, a commit and the fence; a redial needs a second round trip.
+The limits count the work that no design avoids. The peak's is the review's roofline for kernel sockets, 2.7 Gbit per CPU-second: encryption, copies, logic and
+the kernel's work per socket buffer, each measured alone. A dial is one round trip of DSL (24 ms) and 10 ms for a bid, a commit and the fence; a redial needs a second round trip.
 A crash is the silence timeout of 250 ms, the orphans' commits at etcd's measured burst rate of 27,200 a second, and one round trip.
 
-**These figures explain, and prove no promise.** No run was both valid and free of violations:
+**The figures of separate hosts explain, and prove no promise.** None of those runs was both valid and free of violations:
 
 | Run | Load | Verdict |
 |---|---|---|
+| P | 60 Gbit/s offered, dilated 32 times, beside other work | Valid, with no violation. An owner and a gateway crash, channels stall, and 30,000 sites redial in 10 s, so 47 Gbit/s arrive on average. |
 | A | 2.0 Gbit/s | No violation. Invalid: one site host lagged by 20 ms at p95, which is the limit. |
 | B | 1.1 Gbit/s | Valid. 100 late joins, and 6 late resumptions. |
 | C | 1.0 Gbit/s | No violation. Invalid: 30 ms of lag. |
@@ -46,6 +53,9 @@ A crash is the silence timeout of 250 ms, the orphans' commits at etcd's measure
 | The first | 0.1 Gbit/s | My mistake: 32 shards with a core on each gateway's host. The lab now refuses that. |
 
 ## What it says
+
+**The data plane computes, at 4 times its limit,** evenly over the machines, and over half of it in the kernel. So each packet must cost less: fewer trunks, fuller batches and
+one pass of BPF. That is the next speed work, from the [baseline](lab_baseline.md).
 
 **The control plane waits, and does not compute.** No thread was busy for over 30% of any phase. The brief's redial and crash are within 1.01 and 3 times their limits. So the
 work is in coordination:
