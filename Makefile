@@ -78,7 +78,7 @@ demo: build
 bench: build
 	tools/install_packages.sh demo bench
 	cmake --build build/release --parallel $(JOBS) --target link_bench multilink_tests simulator_tests
-	for experiment in sites unusual random 'random --bbr' open-loop black-hole calls; do \
+	for experiment in sites unusual random 'random --bbr' open-loop black-hole calls transfers metered; do \
 	  build/release/bench/link_bench $$experiment || exit; done
 	STACKBOND_FULL_SIZE=1 $(CTEST) --test-dir build/release --label-regex 'multilink|simulator' -R FieldReportTest --parallel $(JOBS)
 	$(SUDO) bench/bonding.py

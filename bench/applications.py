@@ -1,4 +1,4 @@
-"""Runs third-party programs between a lab's site and its core: nginx and curl, ngtcp2, iperf3 and irtt."""
+"""Runs third-party programs between a lab's site and its core: nginx, curl, ngtcp2, Caddy, OpenVPN, iperf3, irtt."""
 
 import contextlib
 import json
@@ -6,13 +6,15 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
-from live_lab import (Lab, Transfer, get_steady_goodput, measure_goodput, run_command, run_in_background, start_lab,
-                      wait_for_port)
+from live_lab import Lab, Transfer, measure_goodput, run_command, run_in_background, start_lab, wait_for_port
 
-SENDERS = ("cubic", "bbr", "quic")
+# "quic" is ngtcp2. "quic-go" is Caddy, and only sends downstream. "vpn" is BBR inside OpenVPN.
+SENDERS = ("cubic", "bbr", "quic", "quic-go", "vpn")
+VPN_CORE_ADDRESS = "172.31.0.1"
+VPN_SITE_ADDRESS = "172.31.0.2"
 HTTP_PORT = 80
 QUIC_PORT = 443
 CALL_PORT = 2112
@@ -36,6 +38,8 @@ class Endpoints:
 
     def __init__(self, lab: Lab, path: str, direction: str, sender: str) -> None:
         self.lab, self.path, self.direction, self.sender = lab, path, direction, sender
+        self.is_quic = sender.startswith("quic")
+        self.congestion_control = "bbr" if sender in ("bbr", "vpn") else "cubic"
         self.address = lab.core_address if path == "bundle" else lab.bypass_address
         # `timeout` passes a signal on to the program, which mptcpize does not.
         self.prefix = ["timeout", "1h", "mptcpize", "run"] if path == "mptcp" else []
@@ -45,7 +49,7 @@ class Endpoints:
     def configure_routes(self, mtus: list[int], first_channel: int) -> None:
         """Selects the path and TCP's congestion control. MPTCP opens its first subflow on `first_channel`."""
         site, core = self.lab.site_namespace, self.lab.core_namespace
-        control = ("congctl", "bbr" if self.sender == "bbr" else "cubic")
+        control = ("congctl", self.congestion_control)
         interface = {"bundle": "bond0", "mptcp": f"wan{first_channel}"}.get(self.path, self.path)
         run_command("ip", "-n", site, "route", "add", self.address, "dev", interface, *control)
         for route in run_command("ip", "-n", core, "route").splitlines():
@@ -56,18 +60,44 @@ class Endpoints:
                         "net.mptcp.enabled=1")
             run_command("ip", "-n", namespace, "mptcp", "limits", "set", "subflows", "8", "add_addr_accepted", "8")
         # The emulated channels drop larger packets without ICMP, which stackbond and QUIC find out by probing.
-        for index, mtu in enumerate([] if self.path == "bundle" or self.sender == "quic" else mtus):
+        for index, mtu in enumerate([] if self.path == "bundle" or self.is_quic else mtus):
             run_command("ip", "-n", site, "link", "set", f"wan{index}", "mtu", str(mtu))
         for index in set(range(len(mtus))) - {first_channel}:
             run_command("ip", "-n", site, "mptcp", "endpoint", "add", f"192.168.{index}.2", "dev", f"wan{index}",
                         "subflow")
 
+    @contextlib.contextmanager
+    def run_vpn(self) -> Iterator[None]:
+        """Sends all further traffic through an OpenVPN tunnel."""
+        lab, key = self.lab, str(self.lab.state_directory / "vpn.key")
+        run_command("openvpn", "--genkey", "secret", key)
+        common = ["openvpn", "--dev", "vpn0", "--dev-type", "tun", "--disable-dco", "--secret", key, "--cipher",
+                  "AES-128-CBC", "--tun-mtu", "1300", "--rcvbuf", "2000000", "--txqueuelen", "2000", "--verb", "0"]
+        core = lab.make_core_command(*common, "--local", self.address, "--ifconfig", VPN_CORE_ADDRESS, VPN_SITE_ADDRESS)
+        site = lab.make_site_command(*common, "--remote", self.address, "--ifconfig", VPN_SITE_ADDRESS,
+                                     VPN_CORE_ADDRESS)
+        with run_in_background(core, is_quiet=True), run_in_background(site, is_quiet=True):
+            time.sleep(1)
+            for namespace, address in ((lab.site_namespace, VPN_CORE_ADDRESS), (lab.core_namespace, VPN_SITE_ADDRESS)):
+                run_command("ip", "-n", namespace, "route", "replace", address, "dev", "vpn0", "congctl", "bbr")
+            run_command(*lab.make_site_command("ping", "-c", "1", "-w", "15", VPN_CORE_ADDRESS))
+            self.address = VPN_CORE_ADDRESS
+            yield
+
     def make_server_command(self) -> list[str]:
         directory = self.lab.state_directory
-        if self.sender == "quic":
+        if self.is_quic:
             key, certificate = str(directory / "quic.key"), str(directory / "quic.crt")
             run_command("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:prime256v1",
                         "-nodes", "-subj", "/CN=test", "-keyout", key, "-out", certificate)
+            if self.sender == "quic-go":
+                caddyfile = directory / "Caddyfile"
+                caddyfile.write_text(
+                    "{\nadmin off\nauto_https off\nocsp_stapling off\ndefault_sni test\n}\n"
+                    f":{QUIC_PORT} {{\nbind {self.address}\ntls {certificate} {key}\n"
+                    f"root * {self.object_directory}\nfile_server\n}}\n")
+                return self.lab.make_core_command("env", f"HOME={directory}", "caddy", "run", "--config",
+                                                  str(caddyfile))
             return self.lab.make_core_command("gtlsserver", *QUIC_OPTIONS, f"--htdocs={self.object_directory}",
                                               self.address, str(QUIC_PORT), key, certificate)
         configuration = directory / "nginx.conf"
@@ -95,7 +125,7 @@ class Endpoints:
 
         TCP keeps its connection. ngtcp2's client cannot pause, so QUIC opens one for each object.
         """
-        if self.sender == "quic":
+        if self.is_quic:
             times = [self.transfer_quic_object(size, timeout_s)]
             while len(times) < count:
                 time.sleep(max(interval_s - times[-1], 0))
@@ -138,18 +168,17 @@ class Endpoints:
         counter = json.loads(output)["nftables"][-1]["counter"]
         return int(counter["bytes"] - QUIC_OVERHEAD_BYTES * counter["packets"])
 
-    def measure_long_transfer(self, duration_s: int) -> float:
-        """Returns the goodput of one flow in the second half of `duration_s`, in Mbit/s."""
-        if self.sender != "quic":
-            transfer = Transfer(self.direction, duration_s, self.sender, uses_bundle=self.path == "bundle",
-                                uses_mptcp=self.path == "mptcp")
-            return get_steady_goodput(measure_goodput(self.lab, transfer))
-        samples = []
+    def measure_long_transfer(self, duration_s: int) -> list[float]:
+        """Returns the goodput of one flow in each second, in Mbit/s."""
+        if not self.is_quic:
+            transfer = Transfer(self.direction, duration_s, self.congestion_control, uses_mptcp=self.path == "mptcp")
+            return measure_goodput(replace(self.lab, core_address=self.address), transfer)
+        samples = [(self.read_quic_bytes(), time.monotonic())]
         with run_in_background(self.make_quic_command(duration_s * 125_000_000)):
-            for _ in range(2):
-                time.sleep(duration_s / 2)
+            for second in range(1, duration_s + 1):
+                time.sleep(max(samples[0][1] + second - time.monotonic(), 0))
                 samples.append((self.read_quic_bytes(), time.monotonic()))
-        return (samples[1][0] - samples[0][0]) * 8e-6 / (samples[1][1] - samples[0][1])
+        return [(end[0] - start[0]) * 8e-6 / (end[1] - start[1]) for start, end in zip(samples, samples[1:])]
 
     @contextlib.contextmanager
     def run_call(self) -> Iterator[list[CallPacket]]:
@@ -182,6 +211,7 @@ def start_endpoints(program: Path, scenario: Path, seed: int, path: str, directi
         endpoints = Endpoints(lab, path, direction, sender)
         endpoints.configure_routes(mtus, first_channel)
         endpoints.add_quic_counter()
-        with run_in_background(endpoints.make_server_command(), is_quiet=True) as server:
-            wait_for_port(lab, server, QUIC_PORT if sender == "quic" else HTTP_PORT)
+        with (endpoints.run_vpn() if sender == "vpn" else contextlib.nullcontext(),
+              run_in_background(endpoints.make_server_command(), is_quiet=True) as server):
+            wait_for_port(lab, server, QUIC_PORT if endpoints.is_quic else HTTP_PORT)
             yield endpoints

@@ -108,6 +108,7 @@ class Transfer:
     # Without the bundle, the site's routes or kernel MPTCP select among the bare channels.
     uses_bundle: bool = True
     uses_mptcp: bool = False
+    port: int = IPERF_PORT
 
 
 def wait_for_port(lab: Lab, server: "subprocess.Popen[str]", port: int) -> None:
@@ -121,10 +122,11 @@ def wait_for_port(lab: Lab, server: "subprocess.Popen[str]", port: int) -> None:
 def measure_goodput(lab: Lab, transfer: Transfer) -> list[float]:
     """Runs iperf3 and returns the receiver's goodput in each second, in Mbit/s."""
     # `timeout` passes a signal on to the server, which mptcpize does not.
-    iperf = ["timeout", str(transfer.duration_s + 60), *["mptcpize", "run"] * transfer.uses_mptcp, "iperf3", "--json"]
+    iperf = ["timeout", str(transfer.duration_s + 60), *["mptcpize", "run"] * transfer.uses_mptcp, "iperf3", "--json",
+             "--port", str(transfer.port)]
     server = lab.make_core_command(*iperf, "--server", "--one-off")
     with run_in_background(server, is_quiet=True) as process:
-        wait_for_port(lab, process, IPERF_PORT)
+        wait_for_port(lab, process, transfer.port)
         report = json.loads(run_command(*lab.make_site_command(
             *iperf, "--client", lab.core_address if transfer.uses_bundle else lab.bypass_address,
             "--time", str(transfer.duration_s), "--congestion", transfer.congestion_control,
