@@ -1,4 +1,4 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Compares a bundle with its widest channel alone and with kernel MPTCP, using third-party programs. Needs root.
 
 Each channel set, direction and sender has a lab for each path. These labs have the same seed and start each transfer
