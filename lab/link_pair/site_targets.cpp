@@ -175,10 +175,12 @@ std::vector<TargetResult> judge_metered_channel(SiteCase site) {
     const std::string name = sender_name;
     BundleRun run(site);
     for (const auto& [load, interval] : {std::pair(0.45, 4s), {0.7, 2s}, {0.6, 10s}}) {
+      const int segment_count = std::max(static_cast<int>(60s / interval), 20);
       const double rate_mbps = std::min(load * unmetered_mbps, 20.0);
       const double start_bytes = get_sent_bytes(run);
-      run.workloads.stream_video(site.sender, model, rate_mbps, interval, static_cast<int>(120s / interval));
-      const double percent = 100 * (get_sent_bytes(run) - start_bytes) / (rate_mbps * 125'000 * 120);
+      run.workloads.stream_video(site.sender, model, rate_mbps, interval, segment_count);
+      const double percent =
+          100 * (get_sent_bytes(run) - start_bytes) / (rate_mbps * 125'000 * to_seconds(segment_count * interval));
       results.push_back(
           {name + ".video_" + std::to_string(interval / 1s) + "_s_metered_percent", percent, percent < 2});
       run.workloads.stop_flows(40s);

@@ -10,7 +10,7 @@ namespace stackbond {
 namespace {
 
 // Most segments of a video take less than the first time on channels that it fits, and few take more than the second.
-constexpr Duration min_full_time = 4s;
+constexpr Duration min_full_time = 3400ms;
 constexpr Duration max_segment_time = 12s;
 // A flow that reacts to congestion signals keeps less. Any other one would lose packets while it waits.
 constexpr Duration max_backlog_time = 500ms;
@@ -31,8 +31,8 @@ void SaturationMeter::update(const Observation& observation, TimePoint now) {
   // Channels with losses or stalls are full at any load while a backlog lasts.
   const bool had_backlog = std::exchange(min_backlog_time_, backlog_time) > min_queue_target;
   const double load = had_backlog ? 1 : bytes / (capacity * to_seconds(elapsed));
-  // The level rises with the time at a load of 90%, stays at 80%, and falls eight times as fast at 0.
-  level_ += scale_duration(elapsed, std::min(10 * load - 8, 1.0));
+  // The level rises with the time at a load of 85%, stays at 80%, and falls eight times as fast at 0.
+  level_ += scale_duration(elapsed, load < 0.8 ? 10 * load - 8 : std::min(20 * load - 16, 1.0));
   is_full_ = is_full_ || level_ >= std::max(min_full_time, segment_time_ * 5 / 4);
   if (is_full_) level_ = std::min(level_, min_full_time);
   if (level_ <= 0ms) end_burst(capacity, now);
