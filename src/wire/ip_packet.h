@@ -35,6 +35,11 @@ inline uint8_t read_traffic_class(ByteView packet) {
 void write_udp_headers(const DatagramPath& path, size_t udp_size, std::optional<uint16_t> identification,
                        ByteWriter& writer);
 
+// Returns the ICMP error that tells the source of `packet` that its destination takes at most `mtu` bytes, or nothing
+// if RFC 1812 or RFC 4443 forbids one. The error comes from that destination, whose address passes a reverse path
+// check. `packet` has over 1,280 bytes.
+std::optional<Bytes> make_packet_too_big(ByteView packet, uint16_t mtu);
+
 // Completes the checksum of a TCP or UDP `segment` whose checksum field has the sum of the pseudo-header.
 void complete_checksum(MutableByteView segment, size_t checksum_offset);
 

@@ -101,5 +101,30 @@ TEST(OffloadedPacketTest, StaysInsideAnyBuffer) {
   }
 }
 
+TEST(PacketTooBigTest, HasTheMtuTheStartOfThePacketAndValidChecksums) {
+  Bytes packet = wrap_in_ipv4(ip_protocol_udp, Bytes(1600, 7));
+  const Bytes error = make_packet_too_big(packet, 1500).value();
+  EXPECT_EQ(read_ip_source(error), read_ip_destination(packet));
+  EXPECT_EQ(read_ip_destination(error), read_ip_source(packet));
+  EXPECT_EQ(complement_sum(sum_words(ByteView(error).first(20))), 0);
+  EXPECT_EQ(complement_sum(sum_words(ByteView(error).subspan(20))), 0);
+  EXPECT_EQ(boost::endian::load_big_u16(&error[20]), 0x0304);
+  EXPECT_EQ(boost::endian::load_big_u32(&error[24]), 1500);
+  EXPECT_TRUE(std::ranges::equal(ByteView(error).subspan(28), ByteView(packet).first(548)));
+  // A later fragment.
+  packet[7] = 1;
+  EXPECT_FALSE(make_packet_too_big(packet, 1500));
+
+  packet[0] = 0x60;
+  packet[8] = 0x20;
+  const Bytes ipv6_error = make_packet_too_big(packet, 1500).value();
+  EXPECT_EQ(ipv6_error.size(), 1280);
+  EXPECT_EQ(boost::endian::load_big_u16(&ipv6_error[40]), 0x0200);
+  EXPECT_EQ(complement_sum(sum_words(ByteView(ipv6_error).subspan(8)) + 58 + 1240), 0);
+  // A multicast source.
+  packet[8] = 0xff;
+  EXPECT_FALSE(make_packet_too_big(packet, 1500));
+}
+
 }  // namespace
 }  // namespace stackbond

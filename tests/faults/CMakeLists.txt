@@ -10,8 +10,9 @@ endfunction()
 add_fault_variant(lag_member_loss_counted_as_delivered addresses)
 add_fault_variant(gateway_crash_loses_uncounted_packets geneve)
 # These also run with FRR as the routers, under the same label.
-set(frr_scripts late_router_drops_packets_in_drain router_carrier_loss_acknowledges_lost_packets
-  router_keeps_dead_default_route routers_loop_packets_in_handover slow_bfd_prolongs_takeover status_hides_router_sessions)
+set(frr_scripts large_downstream_packets_vanish late_router_drops_packets_in_drain
+  router_carrier_loss_acknowledges_lost_packets router_keeps_dead_default_route routers_loop_packets_in_handover
+  slow_bfd_prolongs_takeover status_hides_router_sessions)
 foreach(script ${scripts})
   get_filename_component(name ${script} NAME_WE)
   add_test(NAME Faults.${name} COMMAND /usr/bin/python3 -B ${script} --compare WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})

@@ -46,11 +46,12 @@ TEST_F(GatewayCounters, SteersDownstreamPacketsToCurrentOwner) {
   send_core_packets(1, site_address, 1500);
   second.send_claim(2);
   send_core_packets(1, *IpAddress::parse("2001:db8:0:2::5"), 60);
+  // Its source is the site too, which therefore gets the ICMP error.
   send_core_packets(1, site_address, 1501);
   send_core_packets(2, core_address);
   gateway_->handle_core_packet({});
   EXPECT_THAT(first.receive_records(), ElementsAre("packet of 1500 bytes", "fenced 1"));
-  EXPECT_THAT(second.receive_records(), ElementsAre("packet of 60 bytes"));
+  EXPECT_THAT(second.receive_records(), ElementsAre("packet of 60 bytes", "packet of 576 bytes"));
   EXPECT_EQ(get_counter("oversized_packets"), 1);
   EXPECT_EQ(get_counter("unknown_destination_packets"), 3);
 }

@@ -79,6 +79,21 @@ TEST(FlowSequencerTest, DropsAPacketOnlyIfADoubtfulOneHasPassedIt) {
   EXPECT_THAT(harness.dropped, ElementsAre(2));
 }
 
+// Only the flow's last packet tells the first case from the second.
+TEST(FlowSequencerTest, LaterPacketOfThePreviousSourceIsATailUnlessTheFlowStaysThere) {
+  SequencerHarness harness;
+  const SourceId peer = harness.sequencer.add_source(distant_past);
+  for (const uint8_t flow : {1, 2}) harness.add_packet(peer, flow, 1, sequencer_start);
+  harness.add_packet(SourceId::core_port, 1, 3, sequencer_start + 5ms);
+  harness.add_packet(peer, 1, 2, sequencer_start + 10ms);
+  harness.add_packet(SourceId::core_port, 1, 4, sequencer_start + 15ms);
+  harness.add_packet(SourceId::core_port, 2, 2, sequencer_start + 5ms);
+  harness.add_packet(peer, 2, 3, sequencer_start + 10ms);
+  harness.advance_to(sequencer_start + 50ms, {peer});
+  EXPECT_THAT(harness.accepted[1], ElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(harness.accepted[2], ElementsAre(1, 2, 3));
+}
+
 TEST(FlowSequencerTest, PacketFromASlowLinkDoesNotPassThoseOfAnUnknownFlow) {
   SequencerHarness harness;
   const SourceId peer = harness.sequencer.add_source(distant_past);

@@ -52,6 +52,17 @@ TEST_P(LinkOutageTest, DeadLinkToOneRouterIsListedUntilItReturns) {
   EXPECT_EQ(group.read_shard().holder_id(), 1);
 }
 
+TEST_P(LinkOutageTest, RouterThatStaysOffEndsItsOutageAfterTheHoldTime) {
+  const TimePoint start_time = group.now;
+  for (GatewayGroup::Node* node : {&first, &second}) {
+    node->core_port.sessionless_router_index = GetParam();
+    node->core_port.failed_router_indexes = {GetParam()};
+  }
+  group.run_for(20s);
+  expect_outage(start_time, 9s, 11s);
+  EXPECT_FALSE(group.read_shard().outages(0).is_open());
+}
+
 TEST_P(LinkOutageTest, ShardLeavesARouterThatKeepsItsSessionAndDropsThePackets) {
   const TimePoint start_time = group.now;
   first.core_port.failed_router_indexes = {GetParam()};

@@ -154,6 +154,25 @@ TEST_F(PeerForwardingTest, StalledSuccessorOrdersItsPacketsByTheirArrivalTimes) 
   EXPECT_THAT(count_packets(second), Pair(27, 0));
 }
 
+TEST_F(PeerForwardingTest, DrainedGatewayForwardsForASubscriberThatIsAddedLater) {
+  drain_first();
+  send_flow(first, 5s);
+  ledger::BundleRecord record;
+  record.set_ipv4_address(subscriber_address + 1);
+  record.set_gateway_id(1);
+  group.write_subscriber(BundleId{2}, record);
+  send_flow(first, 20ms);
+  const auto count_forwarded_packets = [&] {
+    return group.query_gateway(first, {}).gateway().counters().at("forwarded_packets");
+  };
+  group.run_for(20ms);
+  const uint64_t initial_count = count_forwarded_packets();
+  first.gateway->handle_core_packet(
+      make_ip_packet(IpAddress::from_ipv4(1), IpAddress::from_ipv4(subscriber_address + 1)));
+  group.run_for(20ms);
+  EXPECT_EQ(count_forwarded_packets(), initial_count + 1);
+}
+
 TEST_F(PeerForwardingTest, StandbyForwardsToAHolderThatRemains) {
   send_flow(second, 200ms);
   EXPECT_THAT(count_packets(first), Pair(40, 0));

@@ -97,5 +97,24 @@ TEST(InterruptedTakeoverTest, CountsTheQueueOfAForwardingGatewayOnce) {
   }
 }
 
+TEST(LateRouteTest, ShardStopsMovingIfOneGatewaysRoutesAreLate) {
+  SimulationPlan plan = make_test_plan(3, 1, 40s);
+  plan.scenario.traffic.interactive_interval = 200ms;
+  plan.scenario.servers.gateway_count = 3;
+  plan.is_lossless = true;
+  const FabricHost host = get_gateway_host(0);
+  plan.disturbances = {{.kind = DisturbanceKind::gateway_drain, .start = 1s, .duration = 1s, .host = host},
+                       {.kind = DisturbanceKind::route_delay,
+                        .duration = 100s,
+                        .core_scope = {.gateway_index = 0},
+                        .route_delay = 1600ms}};
+  Simulation simulation(plan);
+  simulation.run_until(20s);
+  const ledger::ShardRecord record = read_first_shard(simulation);
+  EXPECT_EQ(record.holder_id(), 1);
+  finish_and_expect_pass(simulation);
+  EXPECT_EQ(read_first_shard(simulation).tenure(), record.tenure());
+}
+
 }  // namespace
 }  // namespace stackbond::lab

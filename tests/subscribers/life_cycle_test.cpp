@@ -175,6 +175,7 @@ TEST_F(SubscriberLifeCycle, RoutedPrefixesFollowTheRecordWithinOneTerm) {
   const std::optional<Term> term = agent_->get_term();
   EXPECT_EQ(count_deliveries("203.0.113.15"), 0);
   change_site({.routed_prefixes = parse_prefix_list("203.0.113.0/28 2001:db8:100::/56")});
+  run_for(10ms);
   EXPECT_EQ(count_deliveries("203.0.113.15"), 2);
   EXPECT_EQ(count_deliveries("203.0.113.16"), 0);
   EXPECT_EQ(count_deliveries("2001:db8:100:ff::1"), 2);
@@ -182,6 +183,19 @@ TEST_F(SubscriberLifeCycle, RoutedPrefixesFollowTheRecordWithinOneTerm) {
   change_site({.routed_prefixes = parse_prefix_list("2001:db8:100::/56")});
   EXPECT_EQ(count_deliveries("203.0.113.15"), 0);
   EXPECT_EQ(agent_->get_term(), term);
+}
+
+TEST_F(SubscriberLifeCycle, NewPrefixIsNoSourceUntilTheRouterHasItsRoute) {
+  change_site({.routed_prefixes = parse_prefix_list("203.0.113.16/28")});
+  run_for(200ms);
+  core_port.foreign_routes = {{0, make_address("203.0.113.0")}};
+  change_site({.routed_prefixes = parse_prefix_list("203.0.113.0/24")});
+  EXPECT_EQ(count_deliveries("203.0.113.17"), 2);
+  EXPECT_EQ(count_deliveries("100.64.0.2"), 2);
+  EXPECT_EQ(count_deliveries("203.0.113.99"), 1);
+  core_port.foreign_routes.clear();
+  run_for(50ms);
+  EXPECT_EQ(count_deliveries("203.0.113.99"), 2);
 }
 
 TEST_F(SubscriberLifeCycle, SiteCannotSendFromTheAddressOrPrefixOfAnother) {

@@ -68,7 +68,22 @@ class AddressTable {
       erase_entry(routes->second, route, bundle);
       if (routes->second.empty()) routes_by_mask_.erase(routes);
     }
+    record_addition(bundle, previous ? previous.mapped() : std::vector<Route>(), current);
     if (!current.empty()) routes_by_bundle_[&bundle] = std::move(current);
+  }
+
+  // Returns the routed prefixes that each bundle has got since the previous call.
+  std::vector<std::pair<Bundle*, std::vector<IpPrefix>>> take_additions() { return std::exchange(additions_, {}); }
+  // Like has_routed_source(), for the prefixes that the bundle had before its latest addition.
+  [[nodiscard]] bool had_routed_source(ByteView packet, const Bundle& bundle) const {
+    const auto source = read_packet_address(packet, AddressField::source);
+    const auto routes = earlier_routes_.find(&bundle);
+    if (!source || routes == earlier_routes_.end()) return false;
+    const bool is_ipv4 = source->ipv4_address != 0;
+    return std::ranges::any_of(routes->second, [&](const Route& route) {
+      return route.mask.is_ipv4 == is_ipv4 &&
+             ((is_ipv4 ? source->ipv4_address : source->ipv6_prefix) & route.mask.bits) == route.value;
+    });
   }
 
   // Replaces `bundles` with each packet's destination, or null. The cache misses overlap.
@@ -139,6 +154,17 @@ class AddressTable {
     return nullptr;
   }
 
+  void record_addition(Bundle& bundle, const std::vector<Route>& previous, const std::vector<Route>& current) {
+    std::vector<IpPrefix> prefixes;
+    for (const Route& route : current) {
+      if (std::ranges::count(previous, route) == 0) prefixes.push_back(route.to_prefix());
+    }
+    if (prefixes.empty()) return;
+    additions_.emplace_back(&bundle, std::move(prefixes));
+    earlier_routes_.erase(&bundle);
+    if (!previous.empty()) earlier_routes_[&bundle] = previous;
+  }
+
   void insert_entry(DenseMap<Bundle>& map, const Route& route, Bundle& bundle) {
     map.assign(route.get_key(), bundle);
     core_port_.add_destination(route.to_prefix(), bundle.id);
@@ -155,6 +181,8 @@ class AddressTable {
   DenseMap<Bundle> by_ipv6_prefix_;
   std::map<Mask, DenseMap<Bundle>> routes_by_mask_;
   absl::flat_hash_map<const Bundle*, std::vector<Route>> routes_by_bundle_;
+  absl::flat_hash_map<const Bundle*, std::vector<Route>> earlier_routes_;
+  std::vector<std::pair<Bundle*, std::vector<IpPrefix>>> additions_;
 };
 
 }  // namespace stackbond

@@ -7,10 +7,15 @@
 
 namespace stackbond {
 
+FencedBundle& EpochFence::apply_addresses(BundleId bundle_id, const ledger::BundleRecord& record) {
+  FencedBundle& bundle = get_or_create_bundle(bundle_id, Epoch{record.epoch()}, get_addresses(record));
+  set_routed_prefixes(bundle, absl::StrJoin(record.routed_prefixes(), " "));
+  return bundle;
+}
+
 void EpochFence::apply_record(BundleId bundle_id, const ledger::BundleRecord& record, bool is_initial) {
   const Epoch epoch{record.epoch()};
-  FencedBundle& bundle = get_or_create_bundle(bundle_id, epoch, get_addresses(record));
-  set_routed_prefixes(bundle, absl::StrJoin(record.routed_prefixes(), " "));
+  FencedBundle& bundle = apply_addresses(bundle_id, record);
   bundle.mark_changed();
   const SessionId session_id{record.session().id()};
   if (is_initial && session_id != SessionId{} && session_id != bundle.position.get_session_id()) {

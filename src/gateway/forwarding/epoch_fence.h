@@ -22,6 +22,8 @@ class EpochFence {
 
   // `is_initial` marks the records that existed when the previous holder had failed. It may have served their sessions.
   void apply_record(BundleId bundle_id, const ledger::BundleRecord& record, bool is_initial);
+  // Takes only the addresses and the routed prefixes from `record`.
+  FencedBundle& apply_addresses(BundleId bundle_id, const ledger::BundleRecord& record);
   // Takes the fields of a record without an owner that an operator has read. It ignores an unknown bundle.
   void apply_fence(BundleId bundle_id, Epoch epoch, const SubscriberAddresses& addresses);
   // Returns the bundle, which accepts no earlier term from now on, or null if `claim` is stale.

@@ -1,5 +1,7 @@
 #include "gateway/forwarding/forwarder.h"
 
+#include "wire/ip_packet.h"
+
 namespace stackbond {
 namespace {
 
@@ -112,6 +114,8 @@ void Forwarder::handle_core_packets(std::span<const ByteView> packets, ByteView 
       continue;
     }
     bundle->counters.count_read_packets(1);
+    if (packet.size() > max_packet_size) [[unlikely]]
+      report_oversized_packet(packet);
     if (Shard& shard = get_shard(*bundle); shard.divert_packet) {
       // The ledger does not get this change, so that a stopping holder can finish its writes.
       bundle->changes->get_witness_queue().mark_urgent(*bundle);
@@ -120,6 +124,15 @@ void Forwarder::handle_core_packets(std::span<const ByteView> packets, ByteView 
       forward_packet(shard, *bundle, packet);
     }
   }
+}
+
+// A router with jumbo frames and no MTU on its routes leaves this to the gateway.
+void Forwarder::report_oversized_packet(ByteView packet) {
+  if (!icmp_budget_.try_acquire_token(now_)) return;
+  const std::optional<Bytes> error = make_packet_too_big(packet, max_packet_size);
+  if (!error) return;
+  CorePacket output{.packet = *error};
+  core_port_.write_packets({&output, 1}, {.path_index = path_.get_path_index()});
 }
 
 void Forwarder::forward_packets(std::span<const ByteView> packets) {
@@ -172,6 +185,7 @@ TimePoint Forwarder::poll(TimePoint now) {
   now_ = now;
   path_failure_time_ = path_.has_failed() ? std::min(path_failure_time_, now) : no_deadline;
   for (Shard& shard : shards_) poll_shard(shard);
+  probe_added_prefixes();
   const TimePoint backlog_time = drain_backlogs();
   upstream_.write_batch();
   const TimePoint probe_time = path_.poll(now);

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/token_bucket.h"
 #include "base/write_coalescer.h"
 #include "gateway/counters/replicator.h"
 #include "gateway/forwarding/downstream_sender.h"
@@ -144,6 +145,7 @@ class Forwarder {
   Shard& get_shard(const FencedBundle& bundle) { return *shards_by_id_[to_underlying(bundle.shard_id)]; }
   // Fills `packet_bundles_`.
   void find_bundles(std::span<const ByteView> packets);
+  void report_oversized_packet(ByteView packet);
   void forward_packet(Shard& shard, FencedBundle& bundle, ByteView packet);
   void poll_shard(Shard& shard);
   // Returns whether the thread serves no owner because of its path, so that the sites learn of the outage.
@@ -178,6 +180,8 @@ class Forwarder {
   void handle_record(FencedBundle& bundle, const trunk::Hold& hold);
   void handle_record(FencedBundle& bundle, const trunk::DownstreamPacket& packet);
   void set_packet_rate_limit(FencedBundle& bundle, uint32_t packet_rate);
+  void probe_added_prefixes();
+  bool accepts_routed_source(ByteView packet, const FencedBundle& bundle);
   void count_sequence_error(FencedBundle& bundle);
   // Tells the owner of the bundle's current epoch that a higher one has replaced it.
   void fence_owner(FencedBundle& bundle);
@@ -223,6 +227,7 @@ class Forwarder {
   // Null for an unknown shard.
   std::vector<Shard*> shards_by_id_;
   size_t deferred_bytes_ = 0;
+  TokenBucket icmp_budget_{1ms, 100};
   // In the order of their turns.
   QueueList<RecordBacklog> backlogs_;
   size_t backlog_count_ = 0;

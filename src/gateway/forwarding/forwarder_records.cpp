@@ -214,6 +214,21 @@ void Forwarder::end_term(FencedBundle& bundle) {
   std::exchange(bundle.trunk, nullptr)->bundles.erase(bundle.id);
 }
 
+void Forwarder::probe_added_prefixes() {
+  for (auto& [bundle, prefixes] : addresses_.take_additions()) {
+    std::erase_if(prefixes, [this](const IpPrefix& prefix) { return !path_.can_probe(prefix.address.is_ipv4()); });
+    if (bundle->trunk != nullptr) path_.probe_sources(bundle->shard_id, prefixes, bundle->id);
+  }
+}
+
+// A router may drop the packets from a new prefix until it has the route. They stay rejected until then, because a wait
+// would delay the bundle's other packets.
+bool Forwarder::accepts_routed_source(ByteView packet, const FencedBundle& bundle) {
+  probe_added_prefixes();
+  return addresses_.has_routed_source(packet, bundle) &&
+         (!path_.has_unproven_sources(bundle.shard_id, bundle.id) || addresses_.had_routed_source(packet, bundle));
+}
+
 void Forwarder::handle_record(FencedBundle& bundle, const trunk::UpstreamPacket& packet) {
   if (packet.sequence != bundle.expected_sequence) return count_sequence_error(bundle);
   bundle.expected_sequence = packet.sequence + 1;
@@ -223,7 +238,7 @@ void Forwarder::handle_record(FencedBundle& bundle, const trunk::UpstreamPacket&
     ++counters_[GatewayCounter::link_scope_packets];
     return upstream_.add_undelivered_range(bundle, range, LossReason::ignored);
   }
-  if (has_source_address(packet.packet, bundle.addresses) || addresses_.has_routed_source(packet.packet, bundle)) {
+  if (has_source_address(packet.packet, bundle.addresses) || accepts_routed_source(packet.packet, bundle)) {
     return upstream_.add_packet(bundle, packet, get_write_deadline(get_shard(bundle)));
   }
   if (const std::optional<IpAddress> source = read_ip_source(packet.packet)) {

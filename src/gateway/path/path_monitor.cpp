@@ -88,7 +88,8 @@ void PathMonitor::record_return(ShardId shard_id, const ProbeLabel& label, bool 
   if (label.kind == ProbeKind::confirmation) return upstream_.record_return(label, core_port_.get_silent_drop_count());
   if (label.kind == ProbeKind::sweep || label.kind == ProbeKind::sweep_control) return path.record_return(label, 0);
   if (label.kind == ProbeKind::prefix) {
-    if (const auto entry = prefix_probes_.find(shard_id); entry != prefix_probes_.end())
+    for (auto entry = prefix_probes_.lower_bound({shard_id, {}});
+         entry != prefix_probes_.end() && entry->first.first == shard_id; ++entry)
       entry->second.record_return(label);
     return;
   }
@@ -181,13 +182,13 @@ std::optional<IpAddress> PathMonitor::select_idle_source(const RouterPath& path)
   return std::nullopt;
 }
 
-void PathMonitor::probe_sources(ShardId shard_id, std::span<const IpPrefix> prefixes) {
-  prefix_probes_.insert_or_assign(shard_id, PrefixProbes(prefixes, next_prefix_sequence_));
+void PathMonitor::probe_sources(ShardId shard_id, std::span<const IpPrefix> prefixes, BundleId bundle_id) {
+  prefix_probes_.insert_or_assign({shard_id, bundle_id}, PrefixProbes(prefixes, next_prefix_sequence_));
   next_prefix_sequence_ += prefixes.size();
 }
 
-bool PathMonitor::has_unproven_sources(ShardId shard_id) const {
-  const auto entry = prefix_probes_.find(shard_id);
+bool PathMonitor::has_unproven_sources(ShardId shard_id, BundleId bundle_id) const {
+  const auto entry = prefix_probes_.find({shard_id, bundle_id});
   return entry != prefix_probes_.end() && !entry->second.is_finished();
 }
 
@@ -195,9 +196,9 @@ bool PathMonitor::has_unproven_sources(ShardId shard_id) const {
 void PathMonitor::write_prefix_probes(TimePoint now) {
   std::erase_if(prefix_probes_, [](const auto& entry) { return entry.second.is_finished(); });
   if (!upstream_.is_usable()) return;
-  for (auto& [shard_id, probes] : prefix_probes_) {
+  for (auto& [key, probes] : prefix_probes_) {
     const size_t max_count = max_pending_prefix_count / prefix_probes_.size();
-    probes.write_round(now, max_count, [&, id = shard_id](uint64_t sequence, const IpAddress& address) {
+    probes.write_round(now, max_count, [&, id = key.first](uint64_t sequence, const IpAddress& address) {
       const RouterPath& path = paths_[get_path_number(upstream_.get_label().router_index, address.is_ipv4())];
       ProbeLabel label = path.get_label();
       label.kind = ProbeKind::prefix;

@@ -37,9 +37,14 @@ class PathMonitor {
   [[nodiscard]] Duration get_round_trip_time() const { return upstream_.get_round_trip_time(); }
   // Returns the highest one of the last second or two, which bounds the delay from a router to this host.
   [[nodiscard]] Duration get_max_round_trip_time() const { return std::ranges::max(max_round_trip_times_); }
-  // Tests whether the router in use has a route for each of `prefixes`. The shard's upstream packets should wait.
-  void probe_sources(ShardId shard_id, std::span<const IpPrefix> prefixes);
-  [[nodiscard]] bool has_unproven_sources(ShardId shard_id) const;
+  // Tests whether the router in use has a route for each of `prefixes`. They are those of one bundle, or with 0 all
+  // of the shard, whose upstream packets should then wait.
+  void probe_sources(ShardId shard_id, std::span<const IpPrefix> prefixes, BundleId bundle_id = {});
+  // Returns false for a family of which the thread announces no pool, and so has no source address.
+  [[nodiscard]] bool can_probe(bool is_ipv4) const {
+    return paths_[get_path_number(upstream_.get_label().router_index, is_ipv4)].get_primary_target().has_value();
+  }
+  [[nodiscard]] bool has_unproven_sources(ShardId shard_id, BundleId bundle_id = {}) const;
 
   // The first ignores a silence of up to progress_timeout. The second requires that the probes have returned for as
   // long. The third ignores all but RouterPath::has_lasting_failure().
@@ -90,7 +95,7 @@ class PathMonitor {
   std::vector<RouterPath> paths_;
   UpstreamPath upstream_{paths_, writer_};
   std::map<ShardId, ShardProbes> shards_;
-  std::map<ShardId, PrefixProbes> prefix_probes_;
+  std::map<std::pair<ShardId, BundleId>, PrefixProbes> prefix_probes_;
   uint64_t next_prefix_sequence_ = 0;
   std::vector<ForeignProbe> foreign_probes_;
   TimePoint next_round_time_ = distant_past;

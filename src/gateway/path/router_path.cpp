@@ -41,6 +41,7 @@ void RouterPath::advance_round(bool was_stalled) {
   stable_round_count_ = is_steady && !was_stalled ? std::min(stable_round_count_ + 1, max_route_silence) : 0;
   if (primary_.get_silent_round_count() > 0) route_silence_ = std::min(route_silence_ + 1, max_route_silence);
   idle_round_count_ = primary_target_ ? 0 : std::min(idle_round_count_ + 1, route_expiry_round_count);
+  off_round_count_ = lacks_default_route() && !is_working() ? std::min(off_round_count_ + 1, max_off_round_count) : 0;
   retry_failed_route();
 }
 

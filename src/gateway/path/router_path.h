@@ -43,8 +43,10 @@ class RouterPath {
   [[nodiscard]] bool has_silent_flows() const { return sweep_.has_silent_flows(); }
   [[nodiscard]] bool has_had_silent_flows(uint64_t age) const { return (silent_flow_rounds_ >> age & 1) != 0; }
   [[nodiscard]] bool lacks_default_route() const { return core_port_.lacks_default_route(label_.router_index); }
-  // A router that has neither a BGP session nor a returned probe is not installed, and has no packets for this host.
-  [[nodiscard]] bool may_carry_packets() const { return has_ever_returned_ || !lacks_default_route(); }
+  // A router without a BGP session has no packets for this host if it is not installed, or has been off for a while.
+  [[nodiscard]] bool may_carry_packets() const {
+    return (has_ever_returned_ && off_round_count_ < max_off_round_count) || !lacks_default_route();
+  }
   // Returns whether the current round's primary probe went to that address.
   [[nodiscard]] bool has_written_primary_probe(ShardId shard_id, ProbeKind kind) const {
     return primary_.is_sent(0) && written_target_ == std::pair(shard_id, kind);
@@ -58,6 +60,9 @@ class RouterPath {
   [[nodiscard]] uint64_t get_lost_count() const { return lost_count_; }
 
  private:
+  // If only the link has failed, the router has withdrawn every route of a dead gateway after the default hold time.
+  static constexpr int max_off_round_count = count_rounds(10s);
+
   [[nodiscard]] bool is_link_down() const { return link_.has_ever_returned() && link_.has_failed(); }
   [[nodiscard]] bool prefers_link() const;
   void retry_failed_route();
@@ -81,6 +86,8 @@ class RouterPath {
   // The rounds since the thread last announced a route.
   int idle_round_count_ = 0;
   int stable_round_count_ = 0;
+  // The rounds for which the router has had neither a BGP session nor a returned probe.
+  int off_round_count_ = 0;
   bool had_lost_link_ = false;
   bool has_ever_returned_ = false;
   uint64_t sent_count_ = 0;

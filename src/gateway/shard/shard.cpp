@@ -46,6 +46,7 @@ TimePoint Shard::poll() {
   std::optional<TimePoint> deadline;
   while (!deadline) deadline = std::visit([this](auto& role) { return poll_role(role); }, role_);
   const TimePoint forwarder_time = forward_to_holder();
+  const bool has_unread_addresses = follow_addresses();
   expire_routed_prefixes();
   if (get_announcement().preference == RoutePreference::none) unannounced_time_ = context_.now;
   // The routers may have lost this gateway's routes, and get them back one by one.
@@ -55,7 +56,8 @@ TimePoint Shard::poll() {
   update_diversion();
   update_probes();
   const TimePoint report_time = state_.position_reporter.send_positions(state_.record);
-  return has_unread_notices ? context_.now + 1us : std::min({*deadline, receiver_time, forwarder_time, report_time});
+  if (has_unread_notices || has_unread_addresses) return context_.now + 1us;
+  return std::min({*deadline, receiver_time, forwarder_time, report_time});
 }
 
 TimePoint Shard::forward_to_holder() {
@@ -71,6 +73,23 @@ TimePoint Shard::forward_to_holder() {
     if (!has_retained_preference()) retained_routes_ = {state_.record.get_record().takeover_number(), distant_past};
   }
   return deadline;
+}
+
+bool Shard::follow_addresses() {
+  if (state_.notices || !state_.peer_forwarder.is_active()) {
+    address_notices_.reset();
+    return false;
+  }
+  if (!address_notices_)
+    start_following_addresses(std::make_unique<NoticeReader>(context_.store, state_.id, state_.placement.blocks));
+  return address_notices_->poll(context_.notice_budget);
+}
+
+void Shard::start_following_addresses(std::unique_ptr<NoticeReader> notices) {
+  prefix_expiry_time_ = context_.now + prefix_retention_time;
+  address_notices_ = std::move(notices);
+  address_notices_->start_delivery(
+      [this](const NoticeReader::Notice& notice) { get_fence().apply_addresses(notice.bundle_id, notice.record); });
 }
 
 void Shard::follow_ledger() {
@@ -182,8 +201,7 @@ std::nullopt_t Shard::set_role(Arguments... arguments) {
 std::nullopt_t Shard::become_idle(bool keeps_packets) {
   context_.forwarder.close_shard(state_.id);
   if (!keeps_packets) state_.packets.drop_packets_before(no_deadline);
-  if (state_.notices) prefix_expiry_time_ = context_.now + prefix_retention_time;
-  state_.notices.reset();
+  if (state_.notices) start_following_addresses(std::move(state_.notices));
   // A standby's takeover goes before this gateway acquires its own shard again.
   state_.acquisition_time = plan_acquisition();
   return set_role<IdleRole>();
@@ -416,7 +434,11 @@ BlockProbing Shard::select_block_probing() const {
 }
 
 void Shard::forward_probe(const ForeignProbe& probe) {
-  if (!is_serving()) state_.peer_forwarder.forward_probe(probe);
+  if (is_serving()) return;
+  // The holder takes the probe for the proof that the packets beside it are counted.
+  const bool knows_addresses =
+      has_had_replica_ || (address_notices_ && address_notices_->is_loaded() && !address_notices_->has_stored_notice());
+  knows_addresses ? state_.peer_forwarder.forward_probe(probe) : state_.peer_forwarder.record_input();
 }
 
 bool Shard::is_awaiting_route_proof() const {

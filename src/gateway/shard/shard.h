@@ -134,6 +134,9 @@ class Shard {
   std::nullopt_t resume_tenure();
   std::nullopt_t finish_handover();
   TimePoint forward_to_holder();
+  // Returns whether notices are left.
+  bool follow_addresses();
+  void start_following_addresses(std::unique_ptr<NoticeReader> notices);
 
   [[nodiscard]] bool has_retained_preference() const {
     return retained_routes_ && context_.now < retained_routes_->preference_deadline;
@@ -159,6 +162,8 @@ class Shard {
   Incarnation served_first_tenure_{};
   uint32_t served_takeover_number_ = 0;
   std::optional<RetainedRoutes> retained_routes_;
+  // A gateway that forwards without a replica learns the addresses of new subscribers from these.
+  std::unique_ptr<NoticeReader> address_notices_;
   // The latest poll in which this gateway did not announce the shard.
   TimePoint unannounced_time_ = distant_past;
   TimePoint prefix_expiry_time_;

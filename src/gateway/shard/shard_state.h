@@ -62,7 +62,7 @@ struct ShardState {
             context.witnesses.get_responsive_ids(), context.directory.get_gateway_count()};
   }
   void start_reading_notices() {
-    if (!notices) notices.emplace(context.store, id, placement.blocks);
+    if (!notices) notices = std::make_unique<NoticeReader>(context.store, id, placement.blocks);
   }
 
   ShardContext& context;
@@ -94,7 +94,7 @@ struct ShardState {
   TimePoint holder_silence_time = no_deadline;
   // Until then, every packet from the core is counted or within an outage of the record. distant_past means unknown.
   TimePoint accounted_time = distant_past;
-  std::optional<NoticeReader> notices;
+  std::unique_ptr<NoticeReader> notices;
   ShardCounters counters{context, id, record};
   PositionReporter position_reporter{context, id};
   AddressQuarantine quarantine{context.store};
