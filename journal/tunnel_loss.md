@@ -42,3 +42,23 @@ A wrong guess was that a demoted server wins nothing. In 4 of the 200 seeds with
 
 **Not covered.** Loss on the published port alone, as on a separate uplink. It looks like the loss of the sites' channels, and other ingress servers carry
 their other channels.
+
+## The sites as the third opinion
+
+This supersedes "Not covered", and the silence of a group of two. The header of a site's datagram has its channel's number in clear, so each ingress server
+counts the gaps, and the heartbeats carry how many bundles are lossy and how many lossless (`LossAttribution`).
+
+| Option | Verdict |
+|---|---|
+| A server probes its own published port | Not built. The probe never leaves the host, so it finds only a firewall rule. |
+| Owners report each ingress server's loss | Not built. It is authenticated, but needs a report from every owner to every server. |
+| The ingress server counts gaps, from the address that the owner has authenticated | Chosen. A subscriber can forge only its own vote. |
+
+In a group of two, the tunnel's loss is a fact that no subscriber can cause, so one lossy site is enough to tell which end has it. For the published port alone, one or two
+lossy sites look exactly like bad modems that ECMP has put on one server. The verdict therefore needs three, and peers that see almost none.
+
+- *Two lossy samples in a row, valid for 1 s, are enough.* A site leaves a lossy channel after one, so the evidence dried up, and a site with both channels there lost 596 packets. A heavily lossy sample now
+  counts at once and for 4 s, and one site shows that a recent fault has returned.
+- *A bundle without a proven loss is lossless.* With up to 40% of loss on the sites' own channels, 4 of 12 simulated seeds demoted a server. Counting only samples without any gap left 2, requiring almost no lossy bundle at the peers 1, and remembering an unproven loss for as long as a proven one none.
+
+On real processes beside builds, the lossy one of two servers delayed packets by at most 523 ms and lost none (one run).

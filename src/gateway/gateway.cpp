@@ -6,6 +6,7 @@
 #include "gateway/counters/fence_report.h"
 #include "gateway/gateway_query.h"
 #include "ledger/fenced_records.h"
+#include "ledger/slow_host_guard.h"
 
 namespace stackbond {
 namespace {
@@ -77,7 +78,7 @@ class Gateway::Impl {
     context_.health.update(context_.store.has_quorum(),
                            std::ranges::any_of(context_.witnesses.get_responsive_ids(), has_workers));
     if (!context_.is_draining) context_.drain_start_time = now;
-    context_.is_draining = context_.directory.is_drained() || shutdown_deadline_ != no_deadline;
+    update_drain();
     if (shutdown_deadline_ != no_deadline) poll_shutdown();
     for (const StreamId stream_id : context_.health.take_trunks_to_test()) {
       acceptor_.find_stream(stream_id)->send_message(
@@ -153,6 +154,18 @@ class Gateway::Impl {
     const TimePoint previous_time = std::exchange(poll_time_, context_.now);
     context_.core_watermark =
         context_.core_lag == 0s ? previous_time : std::max(context_.core_watermark, previous_time - max_backlog_age);
+  }
+
+  void update_drain() {
+    const auto list_gateway_ids = [this] {
+      std::set<uint32_t> ids;
+      for (const auto& [gateway_id, gateway] : context_.directory.get_gateways()) ids.insert(to_underlying(gateway_id));
+      return ids;
+    };
+    slow_host_guard_.update(context_.load, list_gateway_ids, context_.now);
+    const bool is_requested = context_.directory.is_drained() || shutdown_deadline_ != no_deadline;
+    context_.is_slow = slow_host_guard_.is_drained() && !is_requested;
+    context_.is_draining = is_requested || context_.is_slow;
   }
 
   void create_shards() {
@@ -280,6 +293,8 @@ class Gateway::Impl {
   ShardContext context_;
   AddressArchive address_archive_{context_};
   ThreadLoadMeter load_meter_;
+  SlowHostGuard slow_host_guard_{context_.store, SlowHostGuard::Role::gateway, to_underlying(options_.gateway_id),
+                                 options_.thread_index};
   // The shards of this thread. None is ever removed.
   std::map<ShardId, Shard> shards_;
   uint64_t directory_version_ = 0;

@@ -20,6 +20,7 @@ void extend_status(const ShardContext& context, const std::map<ShardId, Shard>& 
   status.set_late_share(std::max(status.late_share(), context.load.late_share));
   if (context.load.is_overloaded) status.set_is_overloaded(true);
   if (context.is_draining) status.set_is_draining(true);
+  if (context.is_slow) status.set_is_slow(true);
   if (!context.is_draining) status.set_is_drained(false);
   for (const auto& [shard_id, shard] : shards) {
     if (!shard.is_ready()) status.set_is_ready(false);

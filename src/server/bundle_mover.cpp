@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "server/demotion.h"
+#include "server/refill_plan.h"
 
 namespace stackbond {
 namespace {
@@ -23,6 +24,11 @@ constexpr Duration max_separation_backoff = 64 * retry_delay;
 // without a winner.
 constexpr Duration separation_delay = timing::stall_timeout;
 constexpr Duration separation_pass_interval = separation_delay / 4;
+// A deficit must last for a whole interval, so that a dial storm or a rolling restart starts no refill. Each server
+// then gives away eight bundles per second, which refills half of a group with 40,000 sites in under five minutes.
+constexpr Duration refill_check_interval = timing::resume_limit;
+constexpr int refill_check_count = 2;
+constexpr Duration refill_move_interval = 125ms;
 
 }  // namespace
 
@@ -79,7 +85,8 @@ TimePoint BundleMover::poll(bool is_draining) {
     }
     entry = moves_.erase(entry);
   }
-  const TimePoint deadline = start_moves(is_draining);
+  TimePoint deadline = start_moves(is_draining);
+  if (purpose_ == Purpose::separation && candidates_.empty()) deadline = std::min(deadline, start_refill_move());
   return moves_.empty() ? deadline : context_.now + tick_interval;
 }
 
@@ -138,6 +145,59 @@ TimePoint BundleMover::start_moves(bool is_draining) {
   return next_start_time_ = context_.now + tick_interval;
 }
 
+TimePoint BundleMover::start_refill_move() {
+  if (ownership_.get_bundle_count() <= min_refill_deficit || !context_.has_quorum()) {
+    next_refill_time_ = context_.now + refill_check_interval;
+    return no_deadline;
+  }
+  if (context_.now < next_refill_time_) return next_refill_time_;
+  BidBook& bid_book = environment_.bid_book;
+  if (!bid_book.ensure_fresh_bids({.kind = AuctionKind::separation})) return bid_book.get_round_deadline();
+  std::map<ServerId, const control::Bid*> bids;
+  for (const ServerId server_id : directory_.get_active_ids()) {
+    if (const control::Bid* bid = bid_book.find_bid(server_id)) bids[server_id] = bid;
+  }
+  const std::vector<ServerId> destination_ids =
+      list_refill_destinations(bids, context_.self_id, /*is_running=*/deficit_count_ >= refill_check_count);
+  deficit_count_ = destination_ids.empty() ? 0 : std::min(deficit_count_ + 1, refill_check_count);
+  const bool has_started =
+      deficit_count_ == refill_check_count &&
+      std::ranges::any_of(destination_ids, [this](ServerId id) { return try_start_refill_move(id); });
+  return next_refill_time_ = context_.now + (has_started ? refill_move_interval : refill_check_interval);
+}
+
+// The destination must suit the bundle's gateways as well as this server does, or the next auction would differ.
+bool BundleMover::try_start_refill_move(ServerId destination_id) {
+  const auto rank_server = [this](ServerId server_id, ShardId shard_id) {
+    return rank_owner({.location = directory_.find_member(server_id)->location},
+                      directory_.get_shard_locations(shard_id));
+  };
+  std::set<ShardId> shard_ids;
+  for (const auto& [shard_id, address] : directory_.get_shard_addresses()) {
+    if (trunks_.is_steady(shard_id) && rank_server(destination_id, shard_id) >= rank_server(context_.self_id, shard_id))
+      shard_ids.insert(shard_id);
+  }
+  for (const auto& [bundle_id, bundle] : ownership_.get_bundles()) {
+    if (shard_ids.empty()) break;
+    if (!shard_ids.contains(bundle.get_shard_id()) || !bundle.is_settled() || moves_.contains(bundle_id) ||
+        is_held_after_stall(bundle)) {
+      continue;
+    }
+    AuctionCriteria criteria{.kind = AuctionKind::separation,
+                             .shard_id = bundle.get_shard_id(),
+                             .owner_id = context_.self_id,
+                             .required_id = destination_id};
+    Auction auction(environment_, bundle_id, max_award_count);
+    auction.select_winner(criteria);
+    if (auction.get_state() == AuctionState::reserved) {
+      start_move(bundle, bundle_id, std::move(auction), std::move(criteria));
+      return true;
+    }
+    shard_ids.erase(bundle.get_shard_id());
+  }
+  return false;
+}
+
 void BundleMover::list_candidates() {
   for (const auto& [bundle_id, bundle] : ownership_.get_bundles()) {
     if (!moves_.contains(bundle_id) && (purpose_ != Purpose::separation || is_separation_due(bundle)))
@@ -190,10 +250,15 @@ bool BundleMover::try_start_move(Candidate candidate, AuctionCriteria criteria) 
   // The same bids give the same result for the shard's other bundles.
   if (lacks_winner) std::erase_if(candidates_, [&](Candidate other) { return other.shard_id == criteria.shard_id; });
   if (auction.get_state() != AuctionState::reserved) return false;
-  moves_.emplace(candidate.bundle_id, Move{std::move(auction), std::move(criteria), bundle->get_installed_epoch(),
-                                           std::nullopt, context_.now + flush_report_timeout});
-  post_command_(candidate.bundle_id, MoveBundle{candidate.bundle_id});
+  start_move(*bundle, candidate.bundle_id, std::move(auction), std::move(criteria));
   return true;
+}
+
+void BundleMover::start_move(const BundleLifecycle& bundle, BundleId bundle_id, Auction auction,
+                             AuctionCriteria criteria) {
+  moves_.emplace(bundle_id, Move{std::move(auction), std::move(criteria), bundle.get_installed_epoch(), std::nullopt,
+                                 context_.now + flush_report_timeout});
+  post_command_(bundle_id, MoveBundle{bundle_id});
 }
 
 bool BundleMover::advance_move(const BundleLifecycle& bundle, Move& move) {
@@ -212,6 +277,8 @@ void BundleMover::cancel_move(BundleId bundle_id) {
   spdlog::debug("cancelled a planned move: bundle_id={}", to_underlying(bundle_id));
   ownership_.cancel_move(bundle_id);
   next_start_time_ = context_.now + retry_delay;
+  deficit_count_ = 0;
+  next_refill_time_ = context_.now + refill_check_interval;
   if (purpose_ != Purpose::separation) return;
   candidates_.clear();
   // The moves of one pass fail together, and count once.

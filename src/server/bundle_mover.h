@@ -39,6 +39,7 @@ class BundleMover {
   //   drain       All bundles move.
   //   rebalance   The first of transfers_ is served.
   //   separation  The bundles move whose holder runs on this host.
+  // While none of them has work, a refill moves bundles slowly to the servers that own less than their share.
   enum class Purpose { drain, rebalance, separation };
 
   struct Move {
@@ -71,11 +72,14 @@ class BundleMover {
 
   void update_local_shards();
   TimePoint start_moves(bool is_draining);
+  TimePoint start_refill_move();
+  [[nodiscard]] bool try_start_refill_move(ServerId destination_id);
   void list_candidates();
   [[nodiscard]] bool is_separation_due(const BundleLifecycle& bundle) const;
   [[nodiscard]] bool is_held_after_stall(const BundleLifecycle& bundle) const;
   [[nodiscard]] AuctionCriteria make_criteria() const;
   bool try_start_move(Candidate candidate, AuctionCriteria criteria);
+  void start_move(const BundleLifecycle& bundle, BundleId bundle_id, Auction auction, AuctionCriteria criteria);
   // Returns false if the move must be cancelled.
   bool advance_move(const BundleLifecycle& bundle, Move& move);
   void cancel_move(BundleId bundle_id);
@@ -100,6 +104,9 @@ class BundleMover {
   // When the next pass for separations may begin, and how far the latest cancelled move has postponed it.
   TimePoint next_separation_time_ = distant_past;
   Duration separation_backoff_{};
+  // The consecutive checks at which a peer has had too few bundles.
+  int deficit_count_ = 0;
+  TimePoint next_refill_time_ = distant_past;
 };
 
 }  // namespace stackbond

@@ -71,7 +71,7 @@ class ControlPlane::Impl {
         router_(context_, directory_, cache_, messenger_, handshaker_, ownership_, coordinator_),
         join_tracker_(context_, messenger_, handshaker_),
         change_notifier_(context_, directory_, cache_, messenger_),
-        drain_(context_, directory_, membership_),
+        drain_(context_, directory_, membership_, environment.store),
         health_(options),
         trunks_(context_, directory_, cache_, messenger_, ownership_),
         demotion_(context_),
@@ -144,7 +144,8 @@ class ControlPlane::Impl {
   [[nodiscard]] bool is_finished() const { return drain_.is_finished(); }
 
   [[nodiscard]] RouteState get_route_state() const {
-    if (!health_.is_healthy(context_.now) || drain_.is_draining()) return RouteState::withdrawn;
+    if (!health_.is_healthy(context_.now) || drain_.is_requested()) return RouteState::withdrawn;
+    if (drain_.is_slow()) return RouteState::backup;
     return membership_.is_member() && !is_cut_off() && !demotion_.must_yield_channels() ? RouteState::preferred
                                                                                         : RouteState::backup;
   }
@@ -231,6 +232,7 @@ class ControlPlane::Impl {
     response.set_is_unavailable(drain_.is_draining() || demotion_.is_demoted());
     response.set_has_ingress_traffic(context_.now - health_.get_last_ingress_time() < timing::stall_timeout);
     response.set_is_overloaded(health_.is_overloaded(context_.now));
+    health_.fill_heartbeat(response);
     // Peers give up bundles on this report, so only a server that could own them makes it.
     if (!can_own_bundles()) return;
     for (const ShardId shard_id : health_.get_reachable_shards()) {
@@ -242,6 +244,7 @@ class ControlPlane::Impl {
     failure_detector_.handle_heartbeat_response(sender, response);
     trunks_.handle_peer_heartbeat(response);
     demotion_.handle_peer_heartbeat(sender, response);
+    health_.handle_peer_heartbeat(sender, response, context_.now);
   }
 
   bool report_lost_quorum(BundleId bundle_id, Epoch epoch) {
@@ -299,7 +302,8 @@ class ControlPlane::Impl {
     health_.handle_worker_status(worker_index, std::move(status), context_.now);
     ownership_.set_reachable_shards(health_.get_reachable_shards());
     trunks_.handle_status(health_);
-    demotion_.handle_tunnel_loss(health_.has_tunnel_loss());
+    demotion_.handle_measured_loss(health_.has_tunnel_loss(), health_.has_ingress_loss());
+    drain_.observe_thread_load(health_.get_worst_load(context_.now));
   }
 
   void handle_event(uint16_t /*worker_index*/, const SiteRequestReceived& event) {
@@ -349,7 +353,9 @@ class ControlPlane::Impl {
     status.set_reachable_shard_count(directory_.get_shard_addresses().size() - status.unreachable_shard_ids_size());
     status.set_is_draining(drain_.is_draining());
     status.set_has_preferred_route(get_route_state() == RouteState::preferred);
+    status.set_is_slow(drain_.is_slow());
     status.set_is_demoted(demotion_.is_demoted());
+    status.set_has_ingress_loss(demotion_.has_ingress_loss());
     status.set_wall_time(to_stored_time(read_wall_clock_()));
     status.set_has_quorum(context_.has_quorum());
     status.set_bundle_count(ownership_.get_bundle_count());

@@ -26,6 +26,17 @@ void DrainController::start_shutdown(Duration timeout) {
   deadline_ = std::min(deadline_, context_.now + timeout);
 }
 
+void DrainController::observe_thread_load(const ThreadLoad& load) {
+  const auto list_available_ids = [this] {
+    std::set<uint32_t> ids;
+    for (const ServerId id : directory_.get_active_ids()) {
+      if (!directory_.is_drained(id)) ids.insert(to_underlying(id));
+    }
+    return ids;
+  };
+  slow_host_guard_.update(load, list_available_ids, context_.now);
+}
+
 TimePoint DrainController::poll(const Load& load) {
   const TimePoint now = context_.now;
   observe_load(load);

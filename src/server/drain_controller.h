@@ -1,6 +1,7 @@
 #pragma once
 
 #include "group/membership.h"
+#include "ledger/slow_host_guard.h"
 
 namespace stackbond {
 
@@ -15,15 +16,23 @@ class DrainController {
     uint64_t ingress_datagram_count = 0;
   };
 
-  DrainController(ControlContext& context, const Directory& directory, Membership& membership)
-      : context_(context), directory_(directory), membership_(membership) {}
+  DrainController(ControlContext& context, const Directory& directory, Membership& membership, Store& store)
+      : context_(context),
+        directory_(directory),
+        membership_(membership),
+        slow_host_guard_(store, SlowHostGuard::Role::server, to_underlying(context.self_id)) {}
 
   // Stops waiting for bundles and channels after `timeout`. A later call can only shorten the wait.
   void start_shutdown(Duration timeout);
+  // See SlowHostGuard::update().
+  void observe_thread_load(const ThreadLoad& load);
   TimePoint poll(const Load& load);
 
   [[nodiscard]] bool is_shutting_down() const { return state_ != State::running; }
-  [[nodiscard]] bool is_draining() const { return is_shutting_down() || directory_.is_drained(context_.self_id); }
+  // Return whether an operator drains this server, whether only its own stalls do, and whether either does.
+  [[nodiscard]] bool is_requested() const { return is_shutting_down() || directory_.is_drained(context_.self_id); }
+  [[nodiscard]] bool is_slow() const { return slow_host_guard_.is_drained() && !is_requested(); }
+  [[nodiscard]] bool is_draining() const { return is_requested() || is_slow(); }
   [[nodiscard]] bool is_finished() const { return state_ == State::finished; }
 
  private:
@@ -35,6 +44,7 @@ class DrainController {
   ControlContext& context_;
   const Directory& directory_;
   Membership& membership_;
+  SlowHostGuard slow_host_guard_;
   State state_ = State::running;
   // When the state ends at the latest.
   TimePoint deadline_ = no_deadline;

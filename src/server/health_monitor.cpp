@@ -30,6 +30,37 @@ void HealthMonitor::handle_worker_status(uint16_t worker_index, WorkerStatus sta
     };
     if (std::ranges::all_of(workers_, is_reached)) reachable_shards_.insert(shard_id);
   }
+  arrival_loss_ = {.has_loss_from_only_peer = workers_.front().status.arrival_loss.has_loss_from_only_peer};
+  // An overloaded server drops datagrams itself.
+  if (!is_overloaded(now)) {
+    for (const WorkerState& worker : workers_) arrival_loss_.sites += worker.status.arrival_loss.sites;
+  }
+  loss_.update(arrival_loss_, now);
+}
+
+void HealthMonitor::handle_peer_heartbeat(ServerId sender, const control::HeartbeatResponse& response, TimePoint now) {
+  if (response.is_overloaded()) peer_overload_time_ = now;
+  loss_.handle_peer_report(
+      sender,
+      {{response.measured_bundle_count(), response.lossy_bundle_count(), response.lossless_bundle_count()},
+       response.has_loss_from_only_peer()},
+      now);
+}
+
+void HealthMonitor::fill_heartbeat(control::HeartbeatResponse& response) const {
+  response.set_measured_bundle_count(arrival_loss_.sites.measured_count);
+  response.set_lossy_bundle_count(arrival_loss_.sites.lossy_count);
+  response.set_lossless_bundle_count(arrival_loss_.sites.lossless_count);
+  response.set_has_loss_from_only_peer(arrival_loss_.has_loss_from_only_peer);
+}
+
+ThreadLoad HealthMonitor::get_worst_load(TimePoint now) const {
+  ThreadLoad load{.is_overloaded = now - peer_overload_time_ < timing::stall_timeout};
+  for (const WorkerState& worker : workers_) {
+    load.late_share = std::max(load.late_share, worker.status.load.late_share);
+    load.is_overloaded = load.is_overloaded || worker.status.load.is_overloaded;
+  }
+  return load;
 }
 
 std::set<ShardId> HealthMonitor::list_working_shards(bool includes_late_trunks) const {

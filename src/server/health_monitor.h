@@ -6,15 +6,19 @@
 #include "base/time.h"
 #include "server/server_options.h"
 #include "server/worker_messages.h"
+#include "wire/control.pb.h"
 
 namespace stackbond {
 
 // What the workers' status reports say about this server.
 class HealthMonitor {
  public:
-  explicit HealthMonitor(const ServerOptions& options) : options_(options), workers_(options.worker_count) {}
+  explicit HealthMonitor(const ServerOptions& options)
+      : options_(options), workers_(options.worker_count), loss_(options.server_id) {}
 
   void handle_worker_status(uint16_t worker_index, WorkerStatus status, TimePoint now);
+  void handle_peer_heartbeat(ServerId sender, const control::HeartbeatResponse& response, TimePoint now);
+  void fill_heartbeat(control::HeartbeatResponse& response) const;
 
   // Returns whether every worker has made progress recently.
   [[nodiscard]] bool is_healthy(TimePoint now) const;
@@ -28,7 +32,12 @@ class HealthMonitor {
   [[nodiscard]] double get_utilization() const;
   // Returns whether a worker has recently been short of CPU time.
   [[nodiscard]] bool is_overloaded(TimePoint now) const;
-  [[nodiscard]] bool has_tunnel_loss() const { return workers_.front().status.has_tunnel_loss; }
+  [[nodiscard]] bool has_tunnel_loss() const {
+    return workers_.front().status.has_tunnel_loss || loss_.has_tunnel_loss();
+  }
+  [[nodiscard]] bool has_ingress_loss() const { return loss_.has_ingress_loss(); }
+  // Returns the highest late share of any worker, and whether this server or a peer is overloaded.
+  [[nodiscard]] ThreadLoad get_worst_load(TimePoint now) const;
   // Returns when a worker last reported a new datagram from a site.
   [[nodiscard]] TimePoint get_last_ingress_time() const { return last_ingress_time_; }
   [[nodiscard]] size_t get_channel_count() const;
@@ -45,6 +54,10 @@ class HealthMonitor {
   const ServerOptions& options_;
   std::vector<WorkerState> workers_;
   std::set<ShardId> reachable_shards_;
+  ArrivalLoss arrival_loss_;
+  LossAttribution loss_;
+  // When a peer last reported an overload.
+  TimePoint peer_overload_time_ = distant_past;
   TimePoint last_ingress_time_ = distant_past;
   TimePoint last_overload_time_ = distant_past;
 };

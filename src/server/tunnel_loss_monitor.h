@@ -38,6 +38,8 @@ class TunnelLossMonitor {
   void select_peers(std::span<const ServerId> active_ids);
   [[nodiscard]] std::span<const Peer> get_peers() const { return {peers_.data(), peers_.size()}; }
   [[nodiscard]] bool has_loss() const { return has_loss_; }
+  // A single peer has no other tunnel to compare with, so in a group of two this only tells that its probes get lost.
+  [[nodiscard]] bool has_loss_from_only_peer() const { return arrivals_.has_loss; }
 
   // Call it once per round_interval. If `is_overloaded`, this server may have dropped the round's answers itself.
   void finish_round(bool is_overloaded, TimePoint now);
@@ -55,6 +57,17 @@ class TunnelLossMonitor {
   static constexpr double max_normal_loss = 0.1;
   static constexpr Duration measurement_duration = 2 * detection_round_count * round_interval;
 
+  // The probes of the only peer.
+  struct Arrivals {
+    // Of the current round.
+    uint64_t first_number = 0;
+    uint64_t last_number = 0;
+    uint64_t count = 0;
+    int contrary_round_count = 0;
+    bool has_loss = false;
+  };
+
+  void judge_arrivals(bool is_overloaded);
   void update_verdict(size_t answering_count, size_t lossy_count, size_t accusing_count);
 
   ServerId self_id_;
@@ -67,6 +80,7 @@ class TunnelLossMonitor {
   bool has_loss_ = false;
   // The consecutive rounds that contradict has_loss_.
   int contrary_round_count_ = 0;
+  Arrivals arrivals_;
 };
 
 }  // namespace stackbond

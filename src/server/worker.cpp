@@ -47,7 +47,7 @@ class Worker::Impl {
     if (!header) return refuse_unknown_version(path, datagram, now);
     if (header->type == DatagramType::stall_report) return handle_stall_report(path, *header, datagram, now);
     if (header->type != DatagramType::data) return handle_handshake_datagram(path, *header, datagram, now);
-    const bool is_admitted = ingress_.refresh_slot(*header, now);
+    const bool is_admitted = ingress_.refresh_slot(*header, path.remote.address, now);
     TunnelRecord record{is_admitted ? TunnelRecordKind::forward : TunnelRecordKind::forward_unadmitted, path, datagram};
     record.add_queue_delay(queue_delay);
     if (transport_.is_active_peer(header->owner)) {
@@ -208,7 +208,7 @@ class Worker::Impl {
       case TunnelRecordKind::admit:
         return transport_.send_record(
             sender, header.bundle_id,
-            {admit_channel(header, now), record.path, record.datagram, record.queue_delay_ms});
+            {admit_channel(header, record.path, now), record.path, record.datagram, record.queue_delay_ms});
       case TunnelRecordKind::relay:
         ++status_.counters[WorkerCounter::datagrams_relayed];
         return transport_.send_from_ingress(record.path, record.datagram);
@@ -251,7 +251,7 @@ class Worker::Impl {
         return transport_.send_record(ingress_id, header.bundle_id,
                                       {TunnelRecordKind::admit, record.path, record.datagram, record.queue_delay_ms});
       }
-      record.kind = admit_channel(header, now);
+      record.kind = admit_channel(header, record.path, now);
     }
     if (record.kind == TunnelRecordKind::forward_refused)
       return refuse_channel(*bundle, ingress_id, header, record.path);
@@ -261,8 +261,8 @@ class Worker::Impl {
     bundles_.request_poll(header.bundle_id);
   }
 
-  TunnelRecordKind admit_channel(const ChannelHeader& header, TimePoint now) {
-    if (ingress_.try_admit_channel(header, now)) return TunnelRecordKind::forward;
+  TunnelRecordKind admit_channel(const ChannelHeader& header, const DatagramPath& path, TimePoint now) {
+    if (ingress_.try_admit_channel(header, path.remote.address, now)) return TunnelRecordKind::forward;
     ++status_.counters[WorkerCounter::channels_refused];
     return TunnelRecordKind::forward_refused;
   }
@@ -312,6 +312,7 @@ class Worker::Impl {
     status_.buffer_bytes = pool_.get_used_bytes();
     status_.peak_buffer_bytes = pool_.get_peak_bytes();
     status_.channel_count = ingress_.size();
+    status_.arrival_loss.sites = ingress_.count_lossy_bundles(now);
     if (worker_index_ == 0) measure_tunnel_loss(now);
     control_queue_.post_event(status_);
   }
@@ -321,6 +322,7 @@ class Worker::Impl {
     const bool has_dropped = std::exchange(tunnel_drop_count_, drop_count) != drop_count;
     transport_.get_loss_monitor().finish_round(has_dropped || status_.load.is_overloaded, now);
     status_.has_tunnel_loss = transport_.get_loss_monitor().has_loss();
+    status_.arrival_loss.has_loss_from_only_peer = transport_.get_loss_monitor().has_loss_from_only_peer();
   }
 
   void count_drop(DropReason reason) { ++status_.drops[reason]; }

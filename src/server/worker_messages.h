@@ -14,6 +14,7 @@
 #include "base/thread_load.h"
 #include "crypto/keys.h"
 #include "ledger/profile_table.h"
+#include "server/loss_attribution.h"
 #include "wire/management.pb.h"
 #include "wire/outage_policy.h"
 #include "wire/reasons.h"
@@ -127,6 +128,7 @@ struct WorkerStatus {
   std::vector<ShardId> unleased_shards;
   // See TunnelLossMonitor. Only the first worker sets it.
   bool has_tunnel_loss = false;
+  ArrivalLoss arrival_loss;
   // See max_site_silence. Consecutive statuses share one list. It is null before the first.
   std::shared_ptr<const std::vector<BundleId>> silent_bundle_ids;
   ThreadLoad load;

@@ -9,12 +9,18 @@
 
 namespace stackbond {
 
+inline constexpr std::string_view slow_host_cause =
+    "has drained itself, because its threads stall for over 10% of the time; check what else uses its CPUs";
+
 // These two return a predicate for the subject "the server" or "the gateway", or nothing if the process is ready. One
 // unreachable shard leaves a server ready, because it still forwards every channel and owns the other shards' bundles.
 inline std::optional<std::string_view> find_unreadiness_cause(const management::ServerStatus& status) {
   if (!status.is_healthy()) return "has a worker that makes no progress";
+  if (status.is_slow()) return slow_host_cause;
   if (status.is_draining()) return "is draining";
   if (status.has_tunnel_loss()) return "loses over 25% of its datagrams to or from the other servers; check its link";
+  if (status.has_ingress_loss())
+    return "loses over 25% of its datagrams from the sites; check its link and its firewall";
   if (status.is_demoted()) return "is demoted, because its bundles made no progress and moved to other servers";
   if (!status.has_quorum()) return "does not reach the ledger, or the ledger has no quorum";
   if (!status.is_member()) return "is not a member of the group yet";
@@ -23,6 +29,7 @@ inline std::optional<std::string_view> find_unreadiness_cause(const management::
 }
 
 inline std::optional<std::string_view> find_unreadiness_cause(const management::GatewayStatus& status) {
+  if (status.is_slow()) return slow_host_cause;
   if (status.is_draining()) return "is draining";
   if (!status.silent_drop_cause().empty()) return status.silent_drop_cause();
   if (!status.is_ready()) return "does not serve its shards yet";

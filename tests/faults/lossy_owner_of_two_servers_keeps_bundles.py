@@ -5,6 +5,6 @@ The owner's host drops 70% of the datagrams to its channel and tunnel ports, and
 """
 
 from fixture.lossy_owner import check_resumption
-from fixture.runner import Expected, run_test
+from fixture.runner import run_test
 
-run_test(lambda: check_resumption(2, "4700, 4702"), Expected.FAILURE)
+run_test(lambda: check_resumption(2, "4700, 4702"))

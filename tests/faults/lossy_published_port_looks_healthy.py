@@ -2,9 +2,10 @@
 """A server's partial loss ends within 2 s, and `status` names it.
 
 The host of one of three servers drops 70% of the datagrams to its channel port, and none to its tunnel port.
+It is the one at which most of the ten sites' faster channels enter.
 """
 
 from fixture.lossy_owner import check_resumption
-from fixture.runner import Expected, run_test
+from fixture.runner import run_test
 
-run_test(lambda: check_resumption(3, "4700"), Expected.FAILURE)
+run_test(lambda: check_resumption(3, "4700", site_count=10, selects_ingress=True))

@@ -60,7 +60,8 @@ TEST_F(UnobservedTimeTest, IncludesEveryPauseAndListsNone) {
     first.is_paused = true;
     group.run_for(100ms);
     first.is_paused = false;
-    group.run_for(500ms);
+    // More frequent pauses would drain the gateway.
+    group.run_for(2s);
   }
   group.run_for(10s);
   EXPECT_THAT(group.read_shard().unobserved_ms(), testing::AllOf(testing::Ge(1000), testing::Le(1250)));

@@ -67,6 +67,44 @@ TEST_P(TunnelLossTest, BundlesLeaveAServerThatLosesAllKindsOfUdp) {
   finish_and_expect_pass(simulation);
 }
 
+TEST_P(TunnelLossTest, BundlesLeaveTheLossyOneOfTwoServers) {
+  auto [plan, start] = draw_loss_case(GetParam(), 45, 80, FilterScope::servers);
+  plan.scenario.servers.count = 2;
+  plan.scenario.faults[0].direction = FaultDirection::inbound;
+  SCOPED_TRACE(describe_plan(plan));
+  Simulation simulation(plan);
+  simulation.run_until(start + 2s);
+  EXPECT_EQ(simulation.get_group().count_bundles()[0], 0);
+  EXPECT_TRUE(simulation.query_process(get_server_host(0)).value().server().has_tunnel_loss());
+  EXPECT_EQ(finish_and_expect_pass(simulation)["server_counters"]["own_demotions"], 1);
+}
+
+TEST_P(TunnelLossTest, ChannelsLeaveAServerWhosePublishedPortIsLossy) {
+  auto [plan, start] = draw_loss_case(GetParam(), 45, 80, FilterScope::servers);
+  plan.scenario.servers.count = 3;
+  plan.scenario.groups[0].count = 24;
+  plan.scenario.duration = 6s;
+  plan.scenario.faults[0].direction = FaultDirection::inbound;
+  plan.scenario.faults[0].drop_rule.ports = {published_port};
+  SCOPED_TRACE(describe_plan(plan));
+  Simulation simulation(plan);
+  simulation.run_until(start + 2s);
+  EXPECT_EQ(simulation.get_group().servers[0].get_route_state(), RouteState::backup);
+  EXPECT_TRUE(simulation.query_process(get_server_host(0)).value().server().has_ingress_loss());
+  const Report report = finish_and_expect_pass(simulation);
+  EXPECT_EQ(report["server_counters"]["own_demotions"], 1);
+  EXPECT_EQ(report["sites"]["owner_changes"], 0);
+}
+
+TEST_P(TunnelLossTest, LossOfTheSitesChannelsDemotesNobody) {
+  RandomStream random(GetParam());
+  SimulationPlan plan = make_test_plan(2 + random.draw_index(4), 4 + random.draw_index(12), 6s);
+  plan.scenario.seed = GetParam();
+  for (ChannelProfile& profile : plan.scenario.profiles) profile.loss_percent = 40 * random.draw_uniform();
+  SCOPED_TRACE(describe_plan(plan));
+  EXPECT_EQ(Simulation(plan).finish()["server_counters"]["own_demotions"], 0);
+}
+
 TEST_P(TunnelLossTest, LossOfTheWholeFabricDemotesNobody) {
   const SimulationPlan plan = draw_loss_case(GetParam(), 2, 35, FilterScope::fabric).plan;
   SCOPED_TRACE(describe_plan(plan));

@@ -28,7 +28,7 @@ const char* get_server_state(const ledger::MemberRecord& member, const OptionalR
   if (member.is_evicted()) return member.has_left() ? "stopped" : "evicted";
   if (!response) return "unreachable";
   const management::ServerStatus& status = response->server();
-  if (status.is_draining()) return status.bundle_count() > 0 ? "draining" : "drained";
+  if (status.is_draining() && !status.is_slow()) return status.bundle_count() > 0 ? "draining" : "drained";
   return status.is_ready() ? "ready" : "not_ready";
 }
 
@@ -67,7 +67,7 @@ Json describe_server(ServerId id, const ledger::MemberRecord& member, const Opti
 const char* get_gateway_state(const OptionalResponse& response) {
   if (!response) return "unreachable";
   const management::GatewayStatus& status = response->gateway();
-  if (status.is_draining()) return status.is_drained() ? "drained" : "draining";
+  if (status.is_draining() && !status.is_slow()) return status.is_drained() ? "drained" : "draining";
   return find_unreadiness_cause(status) ? "not_ready" : "ready";
 }
 

@@ -34,6 +34,8 @@ struct ShardContext {
   size_t notice_budget = 0;
   PeerMemoryUse peer_memory;
   bool is_draining = false;
+  // It drains only because of its own stalls.
+  bool is_slow = false;
   TimePoint drain_start_time = distant_past;
   // The thread carries no more packets, and saves its accounts before it ends.
   bool is_stopping = false;

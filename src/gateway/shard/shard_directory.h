@@ -33,6 +33,7 @@ class ShardDirectory {
   // Rises with each change of the gateways, of the set of shards, or of their blocks.
   [[nodiscard]] uint64_t get_version() const { return version_; }
   [[nodiscard]] bool is_drained() const { return is_drained_; }
+  [[nodiscard]] const std::map<GatewayId, GatewayDescription>& get_gateways() const { return gateways_; }
   [[nodiscard]] size_t get_gateway_count() const { return gateways_.size(); }
   [[nodiscard]] size_t get_pool_count() const { return pools_.size(); }
   [[nodiscard]] bool is_registered(GatewayId gateway_id) const { return gateways_.contains(gateway_id); }
