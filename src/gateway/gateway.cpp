@@ -84,6 +84,7 @@ class Gateway::Impl {
       acceptor_.find_stream(stream_id)->send_message(
           trunk::encode_signal({trunk::SignalKind::padding, {}, trunk::Token{1}}));
     }
+    context_.update_own_health();
     create_shards();
     context_.notice_budget = max_notices_per_poll;
     for (const ForeignProbe& probe : context_.path.take_foreign_probes()) {

@@ -307,7 +307,8 @@ TEST_F(ShardLeaseTest, FailureOfTheRouterMovesNoShard) {
   holder.has_core_link = standby->has_core_link = other->has_core_link = true;
   group.run_for(3s);
   EXPECT_EQ(group.read_shard().tenure(), tenure);
-  EXPECT_FALSE(group.read_shard().is_standby_unfit());
+  EXPECT_EQ(group.read_shard().standby_fitness(), ledger::STANDBY_FIT);
+  EXPECT_FALSE(group.read_shard().accepts_drained_standby());
 }
 
 TEST_F(ShardLeaseTest, DrainedGatewayReplacesAHolderWithoutACorePath) {

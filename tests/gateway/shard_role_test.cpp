@@ -546,7 +546,7 @@ TEST_P(UnroutedPoolTest, DoesNotHideAWorkingPath) {
       const ledger::ShardRecord record = group.read_shard(shard_id);
       EXPECT_EQ(record.first_tenure(), first_tenures[shard_id - 1]) << id << " " << shard_id;
       EXPECT_NE(record.standby_id(), 0) << id << " " << shard_id;
-      EXPECT_FALSE(record.is_standby_unfit()) << id << " " << shard_id;
+      EXPECT_EQ(record.standby_fitness(), ledger::STANDBY_FIT) << id << " " << shard_id;
       EXPECT_FALSE(group.query_gateway(*nodes[record.holder_id() - 1], {}).gateway().is_core_path_down()) << id;
     }
   }

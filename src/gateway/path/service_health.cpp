@@ -12,6 +12,7 @@ constexpr Duration min_stall_duration = 3 * timing::heartbeat_interval;
 constexpr Duration late_heartbeat_gap = standby::response_timeout;
 constexpr Duration lateness_window = timing::stall_timeout;
 constexpr Duration trunk_count_interval = timing::heartbeat_interval / 2;
+constexpr Duration peak_window = 3 * standby::heartbeat_interval;
 constexpr Duration min_hold_down_duration = timing::resume_limit;
 constexpr Duration max_hold_down_duration = 64 * min_hold_down_duration;
 
@@ -33,6 +34,10 @@ void ServiceHealth::update(bool has_quorum, bool expects_trunks) {
     if (measure_silence(trunk.message_time) >= late_heartbeat_gap) continue;
     detect_lateness(stream_id, trunk);
     if (now_ - trunk.late_time >= lateness_window) ++working_trunk_count_;
+  }
+  if (working_trunk_count_ >= peak_trunk_count_ || measure_silence(peak_time_) > peak_window) {
+    peak_trunk_count_ = working_trunk_count_;
+    peak_time_ = now_;
   }
   if (now_ >= period_end_time_) {
     period_end_time_ = now_ + lateness_window;

@@ -46,6 +46,8 @@ class ServiceHealth {
   [[nodiscard]] uint32_t get_steady_trunk_count() const { return std::min(minimum_counts_[0], minimum_counts_[1]); }
   // Returns for how long no trunk has reached this thread, although it reaches the servers.
   [[nodiscard]] Duration measure_trunk_absence() const { return measure_silence(trunk_time_); }
+  // Returns its maximum over the time in which a standby reports the same fault.
+  [[nodiscard]] uint32_t get_peak_trunk_count() const { return peak_trunk_count_; }
   [[nodiscard]] bool has_late_trunk() const;
   [[nodiscard]] bool is_held_down() const { return now_ < hold_down_end_time_; }
   // Returns the duration of the latest hold-down if that began before `time` and the next one would double it, or 0.
@@ -73,6 +75,8 @@ class ServiceHealth {
   // The latest late_time.
   TimePoint late_time_ = distant_past;
   uint32_t working_trunk_count_ = 0;
+  uint32_t peak_trunk_count_ = 0;
+  TimePoint peak_time_ = distant_past;
   uint32_t tested_trunk_count_ = 0;
   TimePoint next_test_time_ = distant_past;
   TimePoint next_count_time_ = distant_past;

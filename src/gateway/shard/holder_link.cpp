@@ -17,7 +17,7 @@ HolderLink::HolderLink(ShardState& shard, const SocketAddress& address)
       tenure_(shard.record.get_tenure()),
       stream_(shard.context, address, StreamPurpose::standby,
               standby::StandbyRecords::encode_message(
-                  standby::Offer{shard.id, shard.get_self_id(), tenure_, shard.context.path.get_lasting_quality()}),
+                  standby::Offer{shard.id, shard.get_self_id(), tenure_, shard.get_health()}),
               [this](ByteView message) { return handle_message(message); }),
       heartbeat_time_(shard.context.now) {}
 
@@ -37,17 +37,12 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   shard_.start_reading_notices();
   if (heartbeat.is_replica_complete) shard_.replicated_tenure = tenure_;
   is_standby_required_ = heartbeat.is_standby_required;
-  stream_.send_message(standby::StandbyRecords::encode_message(
-      standby::Grant{.send_time = heartbeat.send_time,
-                     .record_revision = static_cast<uint64_t>(confirmed_revision_),
-                     .has_complete_replica = heartbeat.is_replica_complete && shard_.notices->is_loaded(),
-                     .has_quorum = context.store.has_quorum() && !shard_.record.is_committing(),
-                     .is_draining = context.is_draining,
-                     .lasting_path_quality = context.path.get_lasting_quality(),
-                     .stable_path_quality = context.path.get_stable_quality(),
-                     .working_trunk_count = context.health.get_working_trunk_count(),
-                     .steady_trunk_count = context.health.get_steady_trunk_count(),
-                     .is_held_down = context.health.is_held_down()}));
+  standby::Grant grant{.send_time = heartbeat.send_time,
+                       .record_revision = static_cast<uint64_t>(confirmed_revision_),
+                       .has_complete_replica = heartbeat.is_replica_complete && shard_.notices->is_loaded(),
+                       .health = shard_.get_health()};
+  if (shard_.record.is_committing()) grant.health.has_quorum = false;
+  stream_.send_message(standby::StandbyRecords::encode_message(grant));
 }
 
 // TCP may have retransmitted the heartbeat. The recent one with the least delay gives the offset between the clocks.

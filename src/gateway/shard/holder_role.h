@@ -8,7 +8,7 @@
 
 namespace stackbond {
 
-// This gateway serves the shard for one tenure. It keeps a standby, and decides when to hand the shard over to it.
+// This gateway serves the shard for one tenure. It keeps a standby and hands the shard over as decide_placement() says.
 class HolderRole {
  public:
   // Opens the shard at the forwarder.
@@ -42,30 +42,17 @@ class HolderRole {
   TimePoint release_queued_packets();
   void update_voters();
   void commit_voters(ledger::ShardRecord record);
-  void compare_trunks();
-  void update_standby();
-  void record_standby_removal();
-  void record_standby_fitness();
-  // Returns whether the standby alone lacks the ledger, or lacks its path while this holder needs a successor.
-  [[nodiscard]] bool needs_other_standby() const;
-  [[nodiscard]] bool accepts_draining_standby() const;
-  [[nodiscard]] bool should_remove_standby() const;
-  [[nodiscard]] bool should_add_standby() const;
-  [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id) const;
-  [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id, PathQuality path_quality) const;
+  [[nodiscard]] PlacementInput collect_placement_input() const;
+  void apply_placement(const Placement& placement);
+  [[nodiscard]] StandbyOrder get_standby_order(GatewayId gateway_id, const GatewayHealth& health) const;
   void close_link();
   [[nodiscard]] bool has_standby_grant() const;
   // Returns whether this holder has lost its lease and the ledger.
   [[nodiscard]] bool is_isolated() const;
   [[nodiscard]] bool has_responsive_standby() const;
-  [[nodiscard]] bool has_working_standby() const;
-  [[nodiscard]] bool has_ready_successor() const;
-  [[nodiscard]] bool has_standby_with_better_path() const;
-  // Returns why the standby would serve the shard better, or null.
-  const char* detect_failure();
   // Returns whether a planned handover should start now.
   bool prepare_planned_handover();
-  void start_handover(const char* reason, Duration suspension_timeout);
+  void start_handover(HandoverReason reason);
 
   ShardState& shard_;
   ShardContext& context_;
@@ -78,19 +65,8 @@ class HolderRole {
   GatewayId granting_standby_id_{};
   TimePoint standby_grant_time_ = distant_past;
   TimePoint next_voter_check_time_ = distant_past;
-  // When this thread last did not have far fewer working trunks than the standby, and when the standby last did.
-  TimePoint adequate_trunks_time_;
-  TimePoint poor_standby_trunks_time_ = distant_past;
   // The record's revision at which a better standby than its own has offered.
   Revision outranked_revision_ = 0;
-  // When the standby last was responsive and not draining.
-  TimePoint working_standby_time_ = distant_past;
-  GatewayId removed_standby_id_{};
-  TimePoint removal_time_ = distant_past;
-  // When this holder last had no standby that lacked the core path, or that alone lacked the ledger.
-  TimePoint capable_standby_time_ = start_time_;
-  // A standby that was removed for that lack can return from this time on.
-  TimePoint next_trial_time_ = distant_past;
   // The latest commit that only tested the ledger.
   TimePoint test_commit_time_ = distant_past;
   bool is_suspending_ = false;

@@ -6,6 +6,8 @@ namespace {
 // Gateways offer and acquire in the order of their ranks, so far apart.
 constexpr Duration offer_interval = 2 * standby::heartbeat_interval;
 constexpr Duration acquisition_interval = standby::lease_duration;
+// A standby that was removed for a fault displaces no other for this long.
+constexpr Duration suspicion_duration = timing::resume_limit;
 // How long a new shard waits for a home gateway that has not registered.
 constexpr Duration home_start_timeout = timing::resume_limit;
 // A standby with a replica goes before a restarted holder, because it has the newer counters.
@@ -98,6 +100,14 @@ void Shard::follow_ledger() {
   if (std::exchange(followed_version_, version) == version) return;
   if (served_tenure_ != Incarnation{} && served_tenure_ != state_.record.get_tenure()) end_served_tenure();
   state_.change_time = context_.now;
+  const bool was_named = state_.naming_time != no_deadline;
+  state_.naming_time = state_.is_named_standby() ? std::min(state_.naming_time, context_.now) : no_deadline;
+  if (was_named && !state_.is_named_standby() &&
+      state_.record.get_record().failed_standby_id() == to_underlying(state_.get_self_id())) {
+    state_.suspicion_end_time = context_.now + suspicion_duration;
+  }
+  state_.own_standby_rank = state_.get_standby_rank(state_.get_self_id());
+  state_.named_standby_rank = state_.get_standby_rank(state_.record.get_standby_id());
   state_.offer_time = plan_offer();
   state_.acquisition_time = plan_acquisition();
   followed_vote_version_ = 0;
@@ -156,11 +166,7 @@ void Shard::check_sources() {
 
 TimePoint Shard::plan_offer() const {
   if (state_.record.get_revision() == 0 || is_named_holder()) return no_deadline;
-  const size_t rank = state_.get_standby_rank(state_.get_self_id());
-  const bool has_fit_standby =
-      state_.record.get_standby_id() != GatewayId{} && !state_.record.get_record().is_standby_unfit();
-  if (has_fit_standby && !state_.outranks_named_standby()) return no_deadline;
-  return context_.now + static_cast<int>(rank) * offer_interval;
+  return context_.now + static_cast<int>(state_.own_standby_rank) * offer_interval;
 }
 
 TimePoint Shard::plan_acquisition() const {

@@ -7,6 +7,7 @@
 #include "gateway/gateway.h"
 #include "gateway/path/service_health.h"
 #include "gateway/peer/packet_queue.h"
+#include "gateway/shard/role_placement.h"
 #include "gateway/shard/shard_directory.h"
 #include "gateway/shard/witness_links.h"
 #include "wire/stream_acceptor.h"
@@ -15,6 +16,8 @@ namespace stackbond {
 
 // What the shards of one gateway thread share.
 struct ShardContext {
+  void update_own_health();
+
   const GatewayOptions& options;
   Store& store;
   StreamTransport& streams;
@@ -33,6 +36,9 @@ struct ShardContext {
   // How many more notices the shards may handle in this poll.
   size_t notice_budget = 0;
   PeerMemoryUse peer_memory;
+  // As of the latest poll, and when that last had a stable path.
+  GatewayHealth own_health;
+  TimePoint stable_path_time = distant_past;
   bool is_draining = false;
   // It drains only because of its own stalls.
   bool is_slow = false;

@@ -12,7 +12,7 @@ GatewayDescription parse_gateway_description(const std::string& value) {
   if (!record.ParseFromString(value)) return {};
   const SocketAddress trunk_address = SocketAddress::parse(record.trunk_address()).value_or(SocketAddress());
   return {record.host().empty() ? trunk_address.address.to_string() : record.host(),
-          std::max(record.thread_count(), 1U)};
+          std::max(record.thread_count(), 1U), record.zone()};
 }
 
 }  // namespace
@@ -110,10 +110,15 @@ size_t ShardDirectory::get_rank(ShardId shard_id, GatewayId gateway_id) const {
 size_t ShardDirectory::get_standby_rank(ShardId shard_id, GatewayId holder_id, GatewayId gateway_id) const {
   const GatewayRanking& ranking = shards_.at(shard_id).ranking;
   if (!is_registered(gateway_id)) return ranking.size();
-  const std::pair own_order(share_host(holder_id, gateway_id), get_rank(shard_id, gateway_id));
+  const auto get_order = [&](size_t rank) {
+    const int proximity =
+        is_registered(holder_id) ? get_proximity(gateways_.at(holder_id), gateways_.at(ranking[rank])) : 0;
+    return std::pair(proximity, rank);
+  };
+  const std::pair own_order = get_order(get_rank(shard_id, gateway_id));
   size_t better_count = 0;
   for (size_t rank = 0; rank < ranking.size(); ++rank) {
-    if (ranking[rank] != holder_id && std::pair(share_host(holder_id, ranking[rank]), rank) < own_order) ++better_count;
+    if (ranking[rank] != holder_id && get_order(rank) < own_order) ++better_count;
   }
   return better_count;
 }

@@ -47,7 +47,7 @@ class ShardDirectory {
 
   // Returns the index of `gateway_id` in the shard's ranking, or its size for an unknown gateway.
   [[nodiscard]] size_t get_rank(ShardId shard_id, GatewayId gateway_id) const;
-  // Returns how many gateways would be a better standby for `holder_id`. Those of other hosts are better.
+  // Returns how many gateways would be a better standby for `holder_id`. Those of other zones and hosts are better.
   [[nodiscard]] size_t get_standby_rank(ShardId shard_id, GatewayId holder_id, GatewayId gateway_id) const;
   [[nodiscard]] const SettingsCopy& get_settings() const { return settings_; }
 

@@ -68,19 +68,24 @@ std::map<ShardId, GatewayRanking> rank_gateways(const std::map<ShardId, GatewayI
     std::iter_swap(entry.second.begin(), holder);
   }
 
-  // What each gateway takes over when a host fails.
+  // What each gateway takes over when a host fails, and when a declared zone does.
   std::map<std::string, ShardCounts> moved_by_host;
+  std::map<std::string, ShardCounts> moved_by_zone;
   for (auto& entry : rankings) {
     const ShardId shard_id = entry.first;
     GatewayRanking& ranking = entry.second;
-    const std::string& host = gateways.at(ranking.front()).host;
-    ShardCounts& moved = moved_by_host.try_emplace(host, gateways).first->second;
+    const GatewayDescription& holder = gateways.at(ranking.front());
+    ShardCounts& moved = moved_by_host.try_emplace(holder.host, gateways).first->second;
+    ShardCounts& zone_moved = moved_by_zone.try_emplace(holder.zone, gateways).first->second;
     std::ranges::sort(ranking.begin() + 1, ranking.end(), {}, [&](GatewayId id) {
-      return std::tuple(gateways.at(id).host == host, moved.get_next_load(id),
+      return std::tuple(get_proximity(gateways.at(id), holder), moved.get_next_load(id),
+                        holder.zone.empty() ? 0 : zone_moved.get_next_load(id),
                         held.get_thread_count(id, shard_id) + moved.get_thread_count(id, shard_id),
                         held.get_next_load(id), hash_assignment(shard_id, id));
     });
-    if (ranking.size() > 1) moved.add_shard(ranking[1], shard_id);
+    if (ranking.size() == 1) continue;
+    moved.add_shard(ranking[1], shard_id);
+    zone_moved.add_shard(ranking[1], shard_id);
   }
   return rankings;
 }

@@ -18,8 +18,14 @@ struct ShardState {
   [[nodiscard]] bool is_refused_without_ledger() const {
     return !context.store.has_quorum() && last_refusal_time > last_grant_time;
   }
-  [[nodiscard]] bool outranks_named_standby() const {
-    return get_standby_rank(get_self_id()) < get_standby_rank(record.get_standby_id());
+  [[nodiscard]] GatewayHealth get_health() const {
+    GatewayHealth health = context.own_health;
+    health.is_suspected = context.now < suspicion_end_time;
+    if (naming_time != no_deadline) {
+      const Duration duration = context.health.measure_silence(std::max(naming_time, context.stable_path_time));
+      health.unstable_path_duration = duration.count();
+    }
+    return health;
   }
   // Returns when this gateway should offer to be the standby.
   [[nodiscard]] TimePoint get_offer_time() const {
@@ -29,20 +35,18 @@ struct ShardState {
       return std::max(min_offer_time, get_planned_offer_time());
     return std::max(min_offer_time, std::min(holder_silence_time + get_drain_delay(), get_planned_offer_time()));
   }
-  // A gateway without a path only fills a vacancy that no other has. One with a degraded path displaces no fit standby.
   [[nodiscard]] TimePoint get_planned_offer_time() const {
     // The offer of an earlier holder ends its successor's wait. After a handover nobody waits.
     const auto is_own_lease = [this](const auto& lease) { return lease.holder_id() == to_underlying(get_self_id()); };
     const bool is_lease_awaited = record.get_record().source() != ledger::ShardRecord::HANDOVER;
     if (is_lease_awaited && std::ranges::any_of(record.get_record().earlier_leases(), is_own_lease)) return offer_time;
-    const bool is_any_offer_needed = record.get_standby_id() == GatewayId{} && record.get_record().is_standby_unfit();
-    if (is_any_offer_needed && !context.is_stopping) return offer_time;
-    if (context.is_draining || offer_time == no_deadline) return no_deadline;
-    const PathQuality quality = context.path.get_lasting_quality();
-    if (quality == PathQuality::full) return offer_time;
+    if (offer_time == no_deadline || context.is_stopping) return no_deadline;
+    const ledger::StandbyFitness fitness = rate_standby(get_health(), record.get_record().accepts_drained_standby());
+    if (fitness == ledger::STANDBY_EXCLUDED) return no_deadline;
     const bool is_vacant = record.get_standby_id() == GatewayId{};
-    if (quality == PathQuality::none) return is_vacant ? offer_time + timing::stall_timeout : no_deadline;
-    return is_vacant || (record.get_record().is_standby_unfit() && outranks_named_standby()) ? offer_time : no_deadline;
+    if (fitness == ledger::STANDBY_UNUSABLE) return is_vacant ? offer_time + timing::stall_timeout : no_deadline;
+    const StandbyOrder named_order(record.get_record().standby_fitness(), named_standby_rank);
+    return is_vacant || StandbyOrder(fitness, own_standby_rank) < named_order ? offer_time : no_deadline;
   }
   // A gateway that drains or has no trunk replaces a silent holder only after every other gateway could have.
   [[nodiscard]] Duration get_drain_delay() const {
@@ -76,6 +80,11 @@ struct ShardState {
   // From when the placement and the record let this gateway offer to be the standby, and acquire the shard without
   // the end of a lease. Either may be no_deadline.
   TimePoint offer_time = no_deadline;
+  size_t own_standby_rank = 0;
+  size_t named_standby_rank = 0;
+  // Since when the record names this gateway as the standby, and until when it ranks low after a removal for a fault.
+  TimePoint naming_time = no_deadline;
+  TimePoint suspicion_end_time = distant_past;
   // The latest deadline of the unconfirmed writes of a lost tenure.
   TimePoint min_offer_time = distant_past;
   TimePoint acquisition_time = no_deadline;

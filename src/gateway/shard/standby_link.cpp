@@ -11,12 +11,13 @@ constexpr Duration handover_keepalive_interval = 1s;
 
 }  // namespace
 
-StandbyLink::StandbyLink(ShardState& shard, StreamId stream_id, SecureStream& stream, GatewayId standby_id)
+StandbyLink::StandbyLink(ShardState& shard, StreamId stream_id, SecureStream& stream, const standby::Offer& offer)
     : shard_(shard),
       context_(shard.context),
       stream_id_(stream_id),
       stream_(&stream),
-      standby_id_(standby_id),
+      standby_id_(offer.gateway_id),
+      grant_{.health = offer.health},
       start_time_(context_.now),
       responsive_time_(context_.now) {
   shard.replicator.restart_replica();

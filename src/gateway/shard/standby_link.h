@@ -9,7 +9,7 @@ namespace stackbond {
 class StandbyLink {
  public:
   // `stream` stays valid until handle_stream_closed().
-  StandbyLink(ShardState& shard, StreamId stream_id, SecureStream& stream, GatewayId standby_id);
+  StandbyLink(ShardState& shard, StreamId stream_id, SecureStream& stream, const standby::Offer& offer);
 
   // Returns false if `message` is malformed.
   bool handle_message(ByteView message);
@@ -28,7 +28,7 @@ class StandbyLink {
   [[nodiscard]] bool is_closed() const { return stream_ == nullptr; }
   [[nodiscard]] StreamId get_stream_id() const { return stream_id_; }
   [[nodiscard]] GatewayId get_standby_id() const { return standby_id_; }
-  // All fields are false before the first grant.
+  // Before the first one, it has only the health of the offer.
   [[nodiscard]] const standby::Grant& get_grant() const { return grant_; }
   // Returns when the latest answered heartbeat was sent.
   [[nodiscard]] TimePoint get_lease_start() const { return lease_start_; }

@@ -4,7 +4,7 @@
 // gateway connects, and starts with an Offer, a ForwardingStart or a PositionReport.
 
 #include "base/timing.h"
-#include "gateway/path/path_state.h"
+#include "gateway/shard/role_placement.h"
 #include "wire/witness.h"
 
 namespace stackbond::standby {
@@ -19,6 +19,8 @@ inline constexpr Duration response_timeout = max_unanswered_heartbeat_count * he
 // The holder may write to the core until this long after it asked for the grants of its lease. The second term is for
 // the commit that lets the ledger replace failed witnesses.
 inline constexpr Duration lease_duration = response_timeout + timing::progress_timeout;
+// The holder closes a connection that has been silent for this long.
+inline constexpr Duration link_timeout = 2 * lease_duration;
 // A packet that has passed the deadline filter reaches the core within this time.
 inline constexpr Duration core_port_delay = 30ms;
 // From a voter's last grant until a successor may write. It allows a difference of 4% between two clock rates.
@@ -43,13 +45,11 @@ struct Offer {
   ShardId shard_id{};
   GatewayId gateway_id{};
   Incarnation tenure{};
-  // PathMonitor::get_lasting_quality().
-  PathQuality path_quality{};
-  STACKBOND_FIELDS(shard_id, gateway_id, tenure, path_quality);
+  GatewayHealth health;
+  STACKBOND_FIELDS(shard_id, gateway_id, tenure, health);
 };
 
-// The answer to a Heartbeat: the standby has not begun a takeover. The last five fields are from its PathMonitor and
-// its ServiceHealth.
+// The answer to a Heartbeat: the standby has not begun a takeover.
 struct Grant {
   // That of the answered Heartbeat.
   uint64_t send_time = 0;
@@ -57,17 +57,8 @@ struct Grant {
   // A planned handover waits for it.
   uint64_t record_revision = 0;
   bool has_complete_replica = false;
-  bool has_quorum = false;
-  bool is_draining = false;
-  PathQuality lasting_path_quality = PathQuality::full;
-  PathQuality stable_path_quality{};
-  uint32_t working_trunk_count = 0;
-  uint32_t steady_trunk_count = 0;
-  bool is_held_down = false;
-  STACKBOND_FIELDS(send_time, record_revision, has_complete_replica, has_quorum, is_draining, lasting_path_quality,
-                   stable_path_quality, working_trunk_count, steady_trunk_count, is_held_down);
-
-  [[nodiscard]] bool has_stable_path() const { return stable_path_quality != PathQuality::none; }
+  GatewayHealth health;
+  STACKBOND_FIELDS(send_time, record_revision, has_complete_replica, health);
 };
 
 // The records of peer_records.h follow.

@@ -58,7 +58,7 @@ TimePoint StandbyRole::get_takeover_time() const {
   if (silence_start != no_deadline) {
     silence_start =
         std::max({silence_start + shard_.get_drain_delay(), shard_.last_grant_time, shard_.last_refusal_time}) +
-        static_cast<int>(shard_.get_standby_rank(shard_.get_self_id())) * offer_retry_delay;
+        static_cast<int>(shard_.own_standby_rank) * offer_retry_delay;
   }
   if (shard_.is_named_standby()) {
     silence_start = std::min(
