@@ -32,6 +32,12 @@ uint64_t FabricModel::get_traffic_digest() const {
   return digest;
 }
 
+uint64_t FabricModel::sum_cross_zone_bytes() const {
+  uint64_t sum = 0;
+  lanes_.visit_values([&](const LaneState& lane) { sum += lane.cross_zone_bytes; });
+  return sum;
+}
+
 void FabricModel::set_zones(const HostLayout& layout, const ZoneSettings& zones) {
   layout_ = layout;
   zones_ = zones;
@@ -72,6 +78,7 @@ void FabricModel::send_datagram(FabricHost source, FabricHost destination, const
 
   const PacketTraits packet{TransportProtocol::udp, path.local.port, path.remote.port,
                             udp_header_size + datagram.size()};
+  count_packet(source, destination, packet.size);
   if (draw_loss(source, destination, packet)) return;
   if (lane.random.draw_uniform() < get_degradation(source, destination).duplication_probability) {
     schedule_arrival(draw_segment_delay(source, destination), destination, path, datagram);

@@ -47,6 +47,7 @@ class FabricModel {
   [[nodiscard]] HostState& get_host_state(FabricHost host) { return hosts_[get_host_index(host)]; }
   [[nodiscard]] const HostState& get_host_state(FabricHost host) const { return hosts_[get_host_index(host)]; }
   void set_zones(const HostLayout& layout, const ZoneSettings& zones);
+  void set_zone_round_trip(Duration round_trip) { zones_.round_trip = round_trip; }
   void set_blocked_pairs(const HostPairs& pairs);
   void set_filters(std::vector<PacketFilter> filters) { filters_ = std::move(filters); }
 
@@ -80,6 +81,11 @@ class FabricModel {
   // `path` is the sender's view. The receiver gets its own.
   void send_datagram(FabricHost source, FabricHost destination, const DatagramPath& path, Bytes datagram);
 
+  // Counts an IP packet that has left `source`.
+  void count_packet(FabricHost source, FabricHost destination, size_t size) {
+    if (is_between_zones(source, destination)) lanes_.get_current().cross_zone_bytes += size;
+  }
+  [[nodiscard]] uint64_t sum_cross_zone_bytes() const;
   // Returns a hash of the time, the size and the last bytes of every datagram so far.
   [[nodiscard]] uint64_t get_traffic_digest() const;
 
@@ -92,6 +98,7 @@ class FabricModel {
   struct LaneState {
     RandomStream random;
     uint64_t traffic_digest = 0;
+    uint64_t cross_zone_bytes = 0;
   };
 
   static constexpr size_t hosts_per_role = 256;

@@ -193,6 +193,8 @@ void FaultScheduler::apply_effects() {
     apply_host_effects(gateway, effects.gateway_states[gateway.get_host().index]);
   }
   group_.infrastructure.fabric.get_host_state(ledger_host).has_power = effects.ledger_host_state != RunState::killed;
+  group_.infrastructure.fabric.set_zone_round_trip(
+      effects.zone_round_trip.value_or(plan_.scenario.servers.zones.round_trip));
   group_.infrastructure.fabric.set_blocked_pairs(effects.blocked_pairs);
   group_.infrastructure.fabric.set_filters(effects.filters);
   apply_core_effects(effects);

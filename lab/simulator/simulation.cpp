@@ -48,6 +48,7 @@ Simulation::Simulation(SimulationPlan plan, int verbosity)
   maintenance_.emplace(plan_.scenario, group_, origin_, [this] { handle_group_change(); });
   changes_.emplace(plan_, group_, origin_, static_cast<EventSink&>(*this));
   access_.emplace(run_plan_, group_, rotation_, *faults_, static_cast<EventSink&>(*this));
+  if (group_.layout.zone_count > 1) measure_cross_zone_bytes();
   monitor_servers();
   if (run_plan_.sites.size() <= max_monitored_site_count) monitor_usage();
   rotation_.follow_announcements();
@@ -111,6 +112,15 @@ void Simulation::follow_shards() {
   for (const KeyValue& entry : ledger.read_prefix(shard_prefix)) follow_record(entry);
   ledger.add_observer(std::string(shard_prefix), [this, follow_record](const KeyValue& entry) {
     events_.schedule_after(route_delay, [follow_record, entry] { follow_record(entry); });
+  });
+}
+
+void Simulation::measure_cross_zone_bytes() {
+  const FabricModel& fabric = group_.infrastructure.fabric;
+  events_.schedule_at(origin_ + plan_.scenario.warmup, [this, &fabric] {
+    events_.schedule_at(origin_ + plan_.scenario.duration, [this, &fabric, first_sum = fabric.sum_cross_zone_bytes()] {
+      cross_zone_bytes_ = fabric.sum_cross_zone_bytes() - first_sum;
+    });
   });
 }
 
@@ -256,6 +266,7 @@ void Simulation::read_gateway_counters() {
 
 DeploymentMeasurements Simulation::read_server_statuses() {
   DeploymentMeasurements measurements;
+  measurements.cross_zone_bytes = cross_zone_bytes_;
   for (const VirtualServer& server : group_.servers) {
     if (const auto response = query_process(server.get_host())) {
       record_server_status(server.get_host().index, *response);

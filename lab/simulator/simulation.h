@@ -44,6 +44,7 @@ class Simulation final : private CorePort, private EventSink {
   void provision_sites();
   void wait_until_ready();
   void follow_shards();
+  void measure_cross_zone_bytes();
   void handle_group_change();
   void record_state();
   void monitor_servers();
@@ -71,6 +72,7 @@ class Simulation final : private CorePort, private EventSink {
   std::map<std::pair<size_t, uint64_t>, management::ServerStatus> server_statuses_;
   // When each shard's latest usage arrived.
   std::map<ShardId, Duration> usage_times_;
+  std::optional<uint64_t> cross_zone_bytes_;
 };
 
 }  // namespace stackbond::lab

@@ -143,6 +143,7 @@ class StreamEndpoint::Connection : public std::enable_shared_from_this<Connectio
     if (socket.selective_acknowledgement_index > 0) --socket.selective_acknowledgement_index;
     socket.queued_size -= segment.size();
     socket.unread_size += segment.size();
+    network_.fabric.count_packet(socket.host, sockets[1 - side].host, tcp_header_size + segment.size());
     const int trip_count = std::exchange(is_established_, true) ? 1 : 3;
     const Duration delay = trip_count * network_.fabric.draw_segment_delay(socket.host, sockets[1 - side].host);
     socket.last_arrival = std::max(socket.last_arrival, network_.events.get_time() + delay);

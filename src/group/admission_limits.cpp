@@ -32,4 +32,13 @@ std::map<ServerId, uint32_t> compute_admission_limits(const std::map<ServerId, A
   return limits;
 }
 
+uint64_t find_largest_loss(std::span<const ZoneShare> shares) {
+  std::map<std::string_view, uint64_t> zone_sums;
+  for (const auto& [zone, share] : shares) zone_sums[zone] += share;
+  uint64_t loss = 0;
+  for (const auto& [zone, share] : shares)
+    loss = std::max(loss, zone.empty() || zone_sums.size() == 1 ? share : zone_sums.at(zone));
+  return loss;
+}
+
 }  // namespace stackbond

@@ -28,9 +28,10 @@ bool is_excluded(ServerId server_id, const control::Bid& bid, const AuctionCrite
 
 }  // namespace
 
-uint32_t get_max_new_bundles(uint32_t max_bundles, size_t bidder_count) {
+uint32_t get_max_new_bundles(uint32_t max_bundles, size_t bidder_count, size_t lost_count) {
   if (bidder_count <= 1) return max_bundles;
-  return std::max<uint32_t>(1, static_cast<uint32_t>(uint64_t{max_bundles} * (bidder_count - 1) / bidder_count));
+  return std::max<uint32_t>(1,
+                            static_cast<uint32_t>(uint64_t{max_bundles} * (bidder_count - lost_count) / bidder_count));
 }
 
 bool BidBook::ensure_fresh_bids(const AuctionCriteria& criteria) {
@@ -145,16 +146,16 @@ std::variant<ServerId, RefusalReason> BidBook::select_winner(const AuctionCriter
   return winner_id;
 }
 
-// The bundles must fit into the group without its largest server. An evicted or drained server counts as capacity,
-// because its absence is the failure that the reserve is for. A member without a bid is taken to be as full as the
-// others.
+// The bundles must fit into the group without its largest server or zone. An evicted or drained server counts as
+// capacity, because its absence is the failure that the reserve is for. A member without a bid is taken to be as full
+// as the others.
 uint32_t BidBook::get_admission_limit(ServerId server_id) {
   if (!admission_limits_.empty()) return admission_limits_[server_id];
   std::map<ServerId, AdmissionLoad> loads;
   for (const auto& [bidder_id, entry] : bids_)
     loads[bidder_id] = {entry.bid.bundle_count(), entry.bid.max_new_bundles()};
   uint64_t total_capacity = 0;
-  uint64_t largest_capacity = 0;
+  std::vector<ZoneShare> capacities;
   uint64_t known_capacity = 0;
   uint64_t known_count = 0;
   for (const auto& [member_id, member] : directory_.get_members()) {
@@ -164,11 +165,12 @@ uint32_t BidBook::get_admission_limit(ServerId server_id) {
     uint64_t capacity = bid != nullptr ? std::max(bid->max_bundles(), bid->max_fallback_bundles()) : 0;
     if (capacity == 0) capacity = member.record.max_bundles();
     total_capacity += capacity;
-    largest_capacity = std::max(largest_capacity, capacity);
+    capacities.emplace_back(member.location.zone, capacity);
     if (bid == nullptr && member.is_active()) continue;
     known_capacity += capacity;
     ++known_count;
   }
+  const uint64_t largest_capacity = find_largest_loss(capacities);
   // As in get_max_new_bundles(), a single server has no reserve, and each server admits at least one bundle.
   const uint64_t group_limit = total_capacity == largest_capacity
                                    ? UINT64_MAX

@@ -11,8 +11,8 @@
 namespace stackbond {
 
 // Returns how many bundles a server may own before it declines those that are not orphans. The rest of `max_bundles` is
-// its share of the orphans of one failed server.
-uint32_t get_max_new_bundles(uint32_t max_bundles, size_t bidder_count);
+// its share of the orphans of `lost_count` servers that fail together.
+uint32_t get_max_new_bundles(uint32_t max_bundles, size_t bidder_count, size_t lost_count = 1);
 
 //   join          The bundle has no owner and no connected site. It may not use the reserve for orphans.
 //   resumption    It was released as idle, and its site continues the session.

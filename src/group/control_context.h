@@ -46,6 +46,8 @@ class ControlContext {
   TimePoint now;
   // How much longer the timeouts of failure detection are, because heartbeats or this thread are slow.
   Duration overload_extension{};
+  // To the farthest monitored member, without the time in queues.
+  Duration group_round_trip{};
   // A gateway answers this server, or the group has no shard.
   bool reaches_gateway = true;
   Counters<ControlCounter> counters;

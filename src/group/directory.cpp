@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "group/admission_limits.h"
 #include "group/seed_bid.h"
 #include "ledger/keys.h"
 #include "ledger/shard_layout.h"
@@ -63,11 +64,13 @@ void Directory::handle_update(const WatchUpdate& update) {
   }
   shard_locations_ = locate_shards(shard_records_, gateway_records_);
   active_ids_.clear();
-  bidder_count_ = 0;
+  std::vector<ZoneShare> bidders;
   for (const auto& [server_id, member] : members_) {
     if (member.is_active()) active_ids_.push_back(server_id);
-    if (member.seed) ++bidder_count_;
+    if (member.seed) bidders.emplace_back(member.location.zone, 1);
   }
+  bidder_count_ = bidders.size();
+  largest_loss_count_ = find_largest_loss(bidders);
   is_loaded_ = true;
   has_changed_ = true;
 }

@@ -54,6 +54,8 @@ class Directory {
   [[nodiscard]] std::set<SocketAddress> list_gateway_threads() const;
   // Returns the number of members, evicted or not, that are not forward-only.
   [[nodiscard]] size_t get_bidder_count() const { return bidder_count_; }
+  // Returns how many of those one failure can take away.
+  [[nodiscard]] size_t get_largest_loss_count() const { return largest_loss_count_; }
 
   [[nodiscard]] bool is_drained(ServerId server_id) const { return drained_ids_.contains(server_id); }
   [[nodiscard]] const Rebalance& get_rebalance() const { return rebalance_; }
@@ -95,6 +97,7 @@ class Directory {
   // Null until the directory is loaded.
   std::shared_ptr<const ProfileTable> profiles_;
   size_t bidder_count_ = 0;
+  size_t largest_loss_count_ = 0;
   bool is_loaded_ = false;
   bool has_changed_ = false;
 };

@@ -16,6 +16,8 @@ constexpr Duration silence_report_lifetime = 3 * heartbeat_interval;
 // When most of a member's monitors have failed too, one monitor that nobody contradicts evicts it after this time.
 constexpr Duration lone_eviction_timeout = timing::resume_limit / 2;
 constexpr Duration alive_report_lifetime = lone_eviction_timeout - 2 * silence_timeout;
+// For each heartbeat.
+constexpr Duration max_round_trip_rise = 200us;
 constexpr size_t max_sample_size = 32;
 // A survey starts after so much silence, and has two rounds before an eviction.
 constexpr Duration survey_delay = silence_timeout - 2 * heartbeat_interval;
@@ -72,7 +74,10 @@ void FailureDetector::handle_heartbeat_response(ServerId sender, const control::
   if (surveyed != surveyed_members_.end() && surveyed->second.incarnation == incarnation)
     surveyed->second.answered_time = std::max(surveyed->second.answered_time, send_time);
   if (entry == targets_.end() || incarnation != entry->second.incarnation) return;
-  observe_delay(context_.now - send_time);
+  const Duration round_trip = context_.now - send_time;
+  observe_delay(round_trip);
+  std::optional<Duration>& lowest = entry->second.round_trip;
+  lowest = std::min(round_trip, lowest.value_or(round_trip) + max_round_trip_rise);
   entry->second.last_answered_time = std::max(entry->second.last_answered_time, send_time);
 }
 
@@ -107,7 +112,9 @@ TimePoint FailureDetector::poll() {
     surveyed_members_.clear();
   }
   survey_members();
+  context_.group_round_trip = {};
   for (auto& [target_id, target] : targets_) {
+    context_.group_round_trip = std::max(context_.group_round_trip, target.round_trip.value_or(Duration{}));
     send_heartbeat(target_id);
     if (!is_silent(target)) continue;
     for (const ServerId monitor_id : target.other_monitors) send_liveness_report(monitor_id, target_id, target);

@@ -45,6 +45,8 @@ class FailureDetector {
     std::map<ServerId, TimePoint> silence_report_times;
     TimePoint last_alive_report_time = distant_past;
     bool is_evicting = false;
+    // The lowest recent one. It rises slowly, so that it follows a longer route.
+    std::optional<Duration> round_trip;
   };
 
   struct SurveyedMember {

@@ -3,20 +3,20 @@
 namespace stackbond {
 namespace {
 
-Location make_location(const std::string& host, const std::string& socket_address) {
+Location make_location(const std::string& host, const std::string& socket_address, const std::string& zone) {
   const std::optional<SocketAddress> parsed = SocketAddress::parse(socket_address);
-  if (!parsed) return {host};
-  return {host.empty() ? parsed->address.to_string() : host, parsed->address};
+  if (!parsed) return {host, std::nullopt, zone};
+  return {host.empty() ? parsed->address.to_string() : host, parsed->address, zone};
 }
 
 }  // namespace
 
 Location get_location(const ledger::MemberRecord& record) {
-  return make_location(record.host(), record.control_address());
+  return make_location(record.host(), record.control_address(), record.zone());
 }
 
 Location get_location(const ledger::GatewayRecord& record) {
-  return make_location(record.host(), record.trunk_address());
+  return make_location(record.host(), record.trunk_address(), record.zone());
 }
 
 bool is_same_host(const Location& first, const Location& second) {
@@ -51,6 +51,7 @@ OwnerRank rank_owner(const OwnerCandidate& candidate, const ShardLocations& shar
           .seed = candidate.seed,
           .avoids_holder = separation != Separation::holder_host,
           .has_spare_resources = !candidate.is_busy,
+          .shares_holder_zone = candidate.location.zone == shard.holder.zone,
           .avoids_standby = separation == Separation::other_host,
           .headroom = candidate.headroom};
 }

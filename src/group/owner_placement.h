@@ -18,6 +18,7 @@ namespace stackbond {
 struct Location {
   std::string host;
   std::optional<IpAddress> address;
+  std::string zone;
 };
 
 Location get_location(const ledger::MemberRecord& record);
@@ -62,6 +63,8 @@ struct OwnerRank {
   bool avoids_holder = false;
   // With three hosts only one server avoids both gateways, so the standby's host must take over when that is busy.
   bool has_spare_resources = false;
+  // The downstream bytes then cross no link between zones.
+  bool shares_holder_zone = false;
   bool avoids_standby = false;
   double headroom = 0;
 

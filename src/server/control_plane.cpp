@@ -270,7 +270,8 @@ class ControlPlane::Impl {
     bid.set_incarnation(to_underlying(membership_.get_incarnation()));
     bid.set_seed(options_.seed_bid.get_value().value_or(0));
     bid.set_max_bundles(max_bundles);
-    bid.set_max_new_bundles(std::min(max_bundles, get_max_new_bundles(max_bundles, directory_.get_bidder_count())));
+    bid.set_max_new_bundles(std::min(max_bundles, get_max_new_bundles(max_bundles, directory_.get_bidder_count(),
+                                                                      directory_.get_largest_loss_count())));
     bid.set_bundle_count(ownership_.get_bundle_count());
     bid.set_utilization_percent(static_cast<uint32_t>(100 * health_.get_utilization()));
     bid.set_is_demoted(demotion_.is_demoted());

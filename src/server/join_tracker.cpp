@@ -15,6 +15,9 @@ constexpr size_t busy_join_count = 32;
 constexpr Duration no_quorum_answer_timeout = timing::heartbeat_interval / 2;
 // The earlier requests of an urgent join were lost, which has used up the time that answer_timeout needs.
 constexpr Duration urgent_answer_timeout = answer_timeout / 10;
+// Between zones, a join also takes these round trips: to the coordinator, for the bids, and four for the commit.
+constexpr int round_trips_per_join = 6;
+constexpr Duration max_answer_timeout = timing::join_limit - timing::max_channel_round_trip - urgent_answer_timeout;
 // A join is remembered for this long after its answer or its latest refusal. It covers the repeats that a geostationary
 // channel sends before the first answer reaches the site.
 constexpr Duration repeat_timeout = timing::max_channel_round_trip;
@@ -60,8 +63,10 @@ bool JoinTracker::track_request(SiteRequest& request) {
 
 Duration JoinTracker::get_answer_timeout(const SiteRequest& request) const {
   if (is_urgent_request(request.header)) return context_.has_quorum() ? urgent_answer_timeout : Duration::zero();
-  if (waiting_count_ >= busy_join_count) return busy_answer_timeout;
-  return context_.has_quorum() ? answer_timeout : no_quorum_answer_timeout;
+  const bool is_busy = waiting_count_ >= busy_join_count;
+  if (!is_busy && !context_.has_quorum()) return no_quorum_answer_timeout + context_.group_round_trip;
+  return std::min((is_busy ? busy_answer_timeout : answer_timeout) + round_trips_per_join * context_.group_round_trip,
+                  max_answer_timeout);
 }
 
 void JoinTracker::handle_reply(BundleId bundle_id, const control::SiteReply& reply) {
