@@ -9,6 +9,7 @@ function(add_fault_variant name variant)
 endfunction()
 add_fault_variant(lag_member_loss_counted_as_delivered addresses)
 add_fault_variant(gateway_crash_loses_uncounted_packets geneve)
+add_fault_variant(zone_failure_stalls_sites backbone)
 # These also run with FRR as the routers, under the same label.
 set(frr_scripts large_downstream_packets_vanish late_router_drops_packets_in_drain
   router_carrier_loss_acknowledges_lost_packets router_keeps_dead_default_route routers_loop_packets_in_handover

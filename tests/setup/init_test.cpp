@@ -188,6 +188,27 @@ TEST_F(InitTest, RoutersInstallEachOthersDefaultRouteInAdvance) {
                     HasSubstr("table forwarding6; preference 50;")));
 }
 
+TEST_F(InitTest, HostsUseTheRoutersOfTheirZoneWhichMeetOnTheBackbone) {
+  write_group_files(
+      read_plan({{"id = 1,", "id = 1, zone = 'a',"},
+                 {"id = 2,", "id = 2, zone = 'a',"},
+                 {"id = 3,", "id = 3, zone = 'b',"},
+                 {"[bgp]",
+                  "[bgp]\nrouter_zone = ['a', 'b']\nrouter_backbone_address = ['10.0.0.201', '10.0.0.202']\n"
+                  "router_backbone_ipv6_address = ['fd00::201', 'fd00::202']"}}),
+      directory_.get_path());
+  EXPECT_EQ(read_server("core-3").options.zone, "b");
+  EXPECT_EQ(read_gateway_config(ConfigFile(directory_ / "hosts/core-2/gateway.toml")).options.zone, "a");
+  EXPECT_EQ(supervisor::read_supervisor_config(ConfigFile(directory_ / "hosts/core-1/ledger.toml")).zone, "a");
+  EXPECT_THAT(std::get<IpLinkConfig>(read_core_port("core-3").link).routers,
+              testing::ElementsAre(IpAddress::parse("10.0.0.254")));
+  EXPECT_THAT(read_file("routers/10.0.0.254/bird.conf"),
+              AllOf(HasSubstr("'core-3'"), Not(HasSubstr("'core-1'")), HasSubstr("local 10.0.0.202 as 64601;"),
+                    HasSubstr("if from = 10.0.0.201 then bgp_path.prepend(64601);")));
+  EXPECT_THAT(read_file("routers/10.0.0.254/frr.conf"),
+              AllOf(Not(HasSubstr("core-1")), HasSubstr("neighbor 10.0.0.201 update-source 10.0.0.202")));
+}
+
 TEST_F(InitTest, NamesTheCauseOfAWrongPlan) {
   const std::vector<std::array<std::string, 3>> cases{
       {"id = 2", "id = 1", "same id, name or address as core-1"},
@@ -202,6 +223,10 @@ TEST_F(InitTest, NamesTheCauseOfAWrongPlan) {
        "router_address = '10.0.0.133' }],",
        "add these keys: ipv6_address and router_ipv6_address in each link of core-2"},
       {"[bgp]", "[bgp]\npassword = 'a b'", "expected 1 to 80 letters"},
+      {"id = 2,", "id = 2, zone = 'a',", "either core-1 and core-2 both have a zone, or neither"},
+      {"[bgp]", "[bgp]\nrouter_zone = ['a', 'b']", "bgp.router_zone has no router for the zone of core-1"},
+      {"[bgp]", "[bgp]\nrouter_zone = 'a'", "expected one for each router_address: 2, got 1"},
+      {"[bgp]", "[bgp]\nrouter_backbone_address = ['10.0.0.8', '10.0.0.9']", "it needs router_zone"},
       {"[bgp]", "[bgp]\nhold_time_s = 2", "hold_time_s"},
       {"[bgp]", "[bgp]\nbfd_interval_ms = 5", "bfd_interval_ms"},
       {R"(3", roles = ["ledger", )", R"(3", roles = [)", "expected 1, 3 or 5 hosts with the role ledger, got 2"},

@@ -7,6 +7,7 @@
 #include "ctl/cli/path_health.h"
 #include "ctl/cli/process_list.h"
 #include "ctl/cli/routing_health.h"
+#include "ctl/cli/zone_health.h"
 #include "ledger/bundle_state.h"
 #include "monitoring/metric_list.h"
 
@@ -302,6 +303,8 @@ Json assess_group(const GroupObservation& observation) {
   for (const char* state : {"active", "unknown", "disconnected", "orphaned"})
     bundle_count += health["bundles"][state].get<uint64_t>();
   health["capacity"] = compute_capacity(observation.servers, bundle_count);
+  if (has_zones(observation.layout.group))
+    health["zones"] = {{"risks", list_present_zone_risks(observation, bundle_count)}};
   assess_sites(health["bundles"], observation.census, problems);
   assess_addresses(observation, problems);
   assess_capacity(health, problems);

@@ -7,6 +7,7 @@
 #include "ctl/cli/holder_retry.h"
 #include "ctl/cli/process_list.h"
 #include "ctl/cli/provisioning_commands.h"
+#include "ctl/cli/zone_health.h"
 #include "ledger/bundle_state.h"
 #include "ledger/etcd/stale_store.h"
 #include "ledger/keys.h"
@@ -134,6 +135,7 @@ GroupObservation observe_group(const Context& context, GroupLayout layout,
   for (const std::string& endpoint : context.ledger_options.endpoints) {
     ledger_probes[endpoint] = std::async(std::launch::async, probe_ledger_member, std::cref(context), endpoint);
   }
+  auto ledger_zones = std::async(std::launch::async, [&] { return query_ledger_zones(context, group); });
   auto gateways = std::async(std::launch::async, [&] {
     retry_until_shards_are_listed(group, context.query_timeout, [&] {
       observe_gateways(context, observation);
@@ -149,6 +151,7 @@ GroupObservation observe_group(const Context& context, GroupLayout layout,
   observation.clock = compare_server_clocks(targets, responses, request_time);
   observation.servers = describe_servers(group, responses, errors);
   gateways.get();
+  observation.ledger_zones = ledger_zones.get();
   observation.layout.group.apply_server_responses(responses);
   for (auto& [endpoint, probe] : ledger_probes) observation.ledger_members[endpoint] = probe.get();
   const std::optional<Census> census = merge_censuses(responses);

@@ -50,6 +50,8 @@ struct GroupObservation {
   std::map<std::string, std::map<std::string, double>> gateway_drop_rates;
   // Whether each endpoint answers a linearizable read.
   std::map<std::string, bool> ledger_members;
+  // The result of query_ledger_zones().
+  std::map<std::string, std::string> ledger_zones;
   Census census;
   GroupClock clock;
 };

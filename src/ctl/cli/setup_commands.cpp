@@ -65,6 +65,11 @@ Report run_init(const std::filesystem::path& plan_path, const std::filesystem::p
                     {"services", fmt::format("{}", fmt::join(list_host_services(host), " "))}});
   }
   Report report{{{"hosts", rows}}, format_table(rows, {"host", "directory", "services"}), std::move(warnings)};
+  if (const std::optional<ZoneInventory> inventory = count_zone_hosts(plan)) {
+    const std::vector<std::string> risks = list_zone_risks(*inventory);
+    report.json["zones"] = {{"risks", risks}};
+    report.text += '\n' + format_zone_verdict(risks);
+  }
   if (!plan.bgp) return report;
   Json& routers = report.json["routers"];
   for (const RouterPlan& router : plan.bgp->routers) {

@@ -3,6 +3,7 @@
 #include "ctl/cli/group_health.h"
 #include "ctl/cli/process_list.h"
 #include "ctl/cli/show_commands.h"
+#include "ctl/setup/zone_risks.h"
 
 namespace stackbond::ctl {
 namespace {
@@ -50,6 +51,7 @@ Report run_show_status(Context& context) {
             : "no ledger member answers, so the servers and gateways are unknown");
   }
   if (report.json.contains("bundles")) report.text = format_status(report.json);
+  if (report.json.contains("zones")) report.text += format_zone_verdict(report.json["zones"]["risks"]);
   if (const auto count = report.json.value("colocated_bundles", uint64_t{0}); count > 0)
     report.text += fmt::format("placement: {} bundles have their owner and their holder on one host\n", count);
   if (const Json radius = report.json.value("radius", Json()); !radius.is_null() && radius["total"] > 0)

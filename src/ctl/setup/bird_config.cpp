@@ -116,7 +116,7 @@ std::string format_host_session(const GroupPlan& plan, const BgpPlan& bgp, const
 }
 
 // A router that has lost only its link to a shard's holder would otherwise send the shard's packets to the standby.
-std::string format_internal_session(const BgpPlan& bgp, const RouterPlan& router, const RouterPlan& peer) {
+std::string format_internal_session(const BgpPlan& bgp, const RouterAddresses& router, const RouterAddresses& peer) {
   std::string text = fmt::format(R"(
 # Each router reaches through the other what it has lost itself. The routes keep their MED.
 protocol bgp '{1}' from session {{
@@ -131,6 +131,24 @@ protocol bgp '{1}' from session {{
                         format_next_hop(family, router.ipv6_address));
   }
   return text + "}\n";
+}
+
+std::string format_core_filter(const BgpPlan& bgp, const RouterPlan& router) {
+  if (router.zone.empty()) return "";
+  std::string rules;
+  for (const RouterPlan& peer : bgp.routers) {
+    if (peer.zone == router.zone) continue;
+    rules += fmt::format("  if from = {} then bgp_path.prepend({});\n",
+                         peer.get_session_addresses(router).address.to_string(), bgp.router_as);
+  }
+  return fmt::format(R"(
+# For the session with the core (zones.md), which should send each packet to the zone that serves it.
+filter to_core {{
+  if source != RTS_BGP || net.len = 0 then reject;
+{}  accept;
+}}
+)",
+                     rules);
 }
 
 }  // namespace
@@ -206,13 +224,14 @@ protocol static {{ ipv{0} {{ preference 1; }}; route {2} blackhole; }}
                              family.digit, fmt::join(prefixes, "+, "), fmt::join(prefixes, " blackhole; route "));
   }
   for (const HostPlan& host : plan.hosts) {
-    if (!host.links.empty()) protocols += format_host_session(plan, bgp, host, host.links.at(router_index));
+    if (const RouterLink* link = host.find_link(router_index)) protocols += format_host_session(plan, bgp, host, *link);
   }
   const RouterPlan& router = bgp.routers[router_index];
   for (const RouterPlan& peer : bgp.routers) {
-    if (peer.address != router.address) protocols += format_internal_session(bgp, router, peer);
+    if (peer.address != router.address)
+      protocols += format_internal_session(bgp, router.get_session_addresses(peer), peer.get_session_addresses(router));
   }
-  return format_bird_preamble(bgp, router.address, "", template_lines) + protocols;
+  return format_bird_preamble(bgp, router.address, "", template_lines) + protocols + format_core_filter(bgp, router);
 }
 
 }  // namespace stackbond

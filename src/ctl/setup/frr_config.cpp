@@ -21,14 +21,15 @@ struct FrrPeer {
 std::vector<FrrPeer> list_frr_peers(const GroupPlan& plan, const BgpPlan& bgp, size_t router_index) {
   std::vector<FrrPeer> peers;
   for (const HostPlan& host : plan.hosts) {
-    if (host.links.empty()) continue;
-    const RouterLink& link = host.links.at(router_index);
-    peers.push_back({host.name, link.host_address, link.router_address, link.router_ipv6_address, &host});
+    if (const RouterLink* link = host.find_link(router_index))
+      peers.push_back({host.name, link->host_address, link->router_address, link->router_ipv6_address, &host});
   }
   const RouterPlan& router = bgp.routers[router_index];
   for (const RouterPlan& peer : bgp.routers) {
-    if (peer.address != router.address)
-      peers.push_back({"router-" + peer.address.to_string(), peer.address, router.address, router.ipv6_address});
+    if (peer.address == router.address) continue;
+    const RouterAddresses& local = router.get_session_addresses(peer);
+    peers.push_back({"router-" + peer.address.to_string(), peer.get_session_addresses(router).address, local.address,
+                     local.ipv6_address});
   }
   return peers;
 }
@@ -79,7 +80,8 @@ std::string format_neighbor(const BgpPlan& bgp, const FrrPeer& peer) {
 // kernel skips the dead route, and then searches table 253.
 std::string format_fallback_routes(const BgpPlan& bgp, size_t router_index) {
   if (bgp.routers.size() == 1) return "";
-  const RouterPlan& next_router = bgp.routers[(router_index + 1) % bgp.routers.size()];
+  const RouterAddresses& next_router =
+      bgp.routers[(router_index + 1) % bgp.routers.size()].get_session_addresses(bgp.routers[router_index]);
   std::string text =
       fmt::format("\n! For the time in which the uplink has no carrier.\nip route 0.0.0.0/0 {} table 253\n",
                   next_router.address.to_string());

@@ -210,9 +210,10 @@ Files make_host_files(const GroupPlan& plan, const HostPlan& host, const std::fi
     // The plan's settings are copied as text, so this reports their syntax errors.
     const ConfigFile parsed_file(std::filesystem::path(host.name) / name, files[name]);
   };
+  const std::string zone = host.zone.empty() ? "" : fmt::format("zone = \"{}\"\n", host.zone);
   add_config("ctl.toml", format_ctl_config(plan, read_key_file(secrets / "identity.key")));
   if (host.is_ledger_member)
-    add_config("ledger.toml", fmt::format("endpoint = \"{}\"\n", format_address(host, ledger_port)));
+    add_config("ledger.toml", zone + fmt::format("endpoint = \"{}\"\n", format_address(host, ledger_port)));
   if (host.is_server || host.is_gateway) {
     files["monitoring.token"] = read_whole_file(secrets / "monitoring.token");
     if (plan.bgp) {
@@ -221,11 +222,11 @@ Files make_host_files(const GroupPlan& plan, const HostPlan& host, const std::fi
     }
   }
   if (host.is_gateway) {
-    add_config("gateway.toml", format_gateway_config(plan, host));
+    add_config("gateway.toml", zone + format_gateway_config(plan, host));
     files["gateway.ip"] = format_gateway_routes(plan);
   }
   if (host.is_server) {
-    add_config("server.toml", format_server_config(plan, host));
+    add_config("server.toml", zone + format_server_config(plan, host));
     for (const IpAddress& address : host.published_addresses)
       files["server.ip"] += fmt::format("address replace {} dev lo\n", address.to_string());
     files["identity.key"] = read_whole_file(secrets / "identity.key");

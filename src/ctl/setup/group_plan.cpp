@@ -16,7 +16,8 @@ constexpr size_t max_host_count = 1000;
 constexpr size_t max_prefix_count = 1000;
 // The limits of the gateway's and the server's configuration.
 constexpr size_t max_private_prefix_count = 64;
-constexpr size_t max_router_count = 4;
+constexpr size_t max_zone_router_count = 4;
+constexpr size_t max_router_count = 3 * max_zone_router_count;
 constexpr size_t max_published_address_count = 8;
 // Leaves room for the suffix of a gateway's name.
 constexpr size_t max_host_name_size = 56;
@@ -103,19 +104,51 @@ std::optional<IpAddress> find_ipv6_next_hop(const ConfigValue& table, std::strin
   return value ? std::optional(read_ipv6_next_hop(*value, plan)) : std::nullopt;
 }
 
-std::vector<RouterPlan> read_routers(const ConfigValue& table, const GroupPlan& plan) {
-  std::vector<RouterPlan> routers;
+// Returns the elements of a list that has one for each router. A single router's needs no brackets.
+std::vector<ConfigValue> list_router_values(const ConfigValue& value, size_t router_count) {
+  std::vector<ConfigValue> values = value.is_string() ? std::vector{value} : value.to_array(1, max_router_count);
+  if (values.size() != router_count)
+    value.throw_error(fmt::format("expected one for each router_address: {}, got {}", router_count, values.size()));
+  return values;
+}
+
+std::vector<RouterAddresses> read_router_addresses(const ConfigValue& table, const std::string& key_prefix,
+                                                   const GroupPlan& plan) {
+  std::vector<RouterAddresses> routers;
   const auto read_address = [&](const ConfigValue& element) { return read_bgp_address(element, plan); };
-  for (const IpAddress& address : read_addresses(table.get("router_address"), max_router_count, read_address))
+  for (const IpAddress& address : read_addresses(table.get(key_prefix + "address"), max_router_count, read_address))
     routers.push_back({address});
-  const auto value = table.find("router_ipv6_address");
+  const auto value = table.find(key_prefix + "ipv6_address");
   if (!value) return routers;
   const std::vector<IpAddress> addresses = read_addresses(
       *value, max_router_count, [&](const ConfigValue& element) { return read_ipv6_next_hop(element, plan); });
-  if (addresses.size() != routers.size())
-    value->throw_error(
-        fmt::format("expected one for each router_address: {}, got {}", routers.size(), addresses.size()));
+  list_router_values(*value, routers.size());
   for (size_t index = 0; index < routers.size(); ++index) routers[index].ipv6_address = addresses[index];
+  return routers;
+}
+
+std::vector<RouterPlan> read_routers(const ConfigValue& table, const GroupPlan& plan) {
+  std::vector<RouterPlan> routers;
+  for (const RouterAddresses& addresses : read_router_addresses(table, "router_", plan)) routers.push_back({addresses});
+  if (const auto value = table.find("router_zone")) {
+    const std::vector<ConfigValue> zones = list_router_values(*value, routers.size());
+    for (size_t index = 0; index < routers.size(); ++index) routers[index].zone = read_host_name(zones[index]);
+  }
+  for (const RouterPlan& router : routers) {
+    if (const size_t count = std::ranges::count(routers, router.zone, &RouterPlan::zone);
+        count > max_zone_router_count) {
+      table.get("router_address")
+          .throw_error(fmt::format("expected 1 to {} routers in one zone, got {}", max_zone_router_count, count));
+    }
+  }
+  const auto value = table.find("router_backbone_address");
+  if (!value) return routers;
+  if (routers.front().zone.empty()) value->throw_error("a backbone joins zones, so it needs router_zone");
+  list_router_values(*value, routers.size());
+  const std::vector<RouterAddresses> backbone = read_router_addresses(table, "router_backbone_", plan);
+  if (routers.front().ipv6_address && !backbone.front().ipv6_address)
+    value->throw_error("router_ipv6_address needs router_backbone_ipv6_address too");
+  for (size_t index = 0; index < routers.size(); ++index) routers[index].backbone = backbone[index];
   return routers;
 }
 
@@ -146,15 +179,21 @@ std::vector<RouterLink> read_links(const ConfigValue& table, const HostPlan& hos
   const std::vector<RouterPlan>& routers = plan.bgp.value().routers;
   const IpAddress address = read_bgp_address(table.get("address"), plan);
   std::vector<RouterLink> links;
+  for (size_t index = 0; index < routers.size(); ++index) {
+    const RouterPlan& router = routers[index];
+    if (router.zone.empty() || router.zone == host.zone)
+      links.push_back({index, address, router.address, host.ipv6_address, router.ipv6_address});
+  }
+  if (links.empty()) table.throw_error(fmt::format("bgp.router_zone has no router for the zone of {}", host.name));
   if (const auto array = table.find("links")) {
-    for (const ConfigValue& link : array->to_array(routers.size(), routers.size())) {
-      links.push_back({read_bgp_address(link.get("address"), plan), read_bgp_address(link.get("router_address"), plan),
-                       find_ipv6_next_hop(link, "ipv6_address", plan),
-                       find_ipv6_next_hop(link, "router_ipv6_address", plan)});
+    const std::vector<ConfigValue> values = array->to_array(links.size(), links.size());
+    for (size_t index = 0; index < links.size(); ++index) {
+      const ConfigValue& link = values[index];
+      links[index] = {links[index].router_index, read_bgp_address(link.get("address"), plan),
+                      read_bgp_address(link.get("router_address"), plan),
+                      find_ipv6_next_hop(link, "ipv6_address", plan),
+                      find_ipv6_next_hop(link, "router_ipv6_address", plan)};
     }
-  } else {
-    for (const RouterPlan& router : routers)
-      links.push_back({address, router.address, host.ipv6_address, router.ipv6_address});
   }
   return links;
 }
@@ -162,6 +201,9 @@ std::vector<RouterLink> read_links(const ConfigValue& table, const HostPlan& hos
 HostPlan read_host(const ConfigValue& table, const GroupPlan& plan) {
   HostPlan host{table.get("id").to_integer<uint16_t>(1), read_host_name(table.get("name")),
                 read_private_address(table.get("address"), plan), find_ipv6_next_hop(table, "ipv6_address", plan)};
+  if (const auto value = table.find("zone")) host.zone = read_host_name(*value);
+  if (!plan.hosts.empty() && host.zone.empty() != plan.hosts.front().zone.empty())
+    table.throw_error(fmt::format("either {} and {} both have a zone, or neither", plan.hosts.front().name, host.name));
   const std::array role_flags{&host.is_ledger_member, &host.is_server, &host.is_gateway};
   for (const ConfigValue& role : table.get("roles").to_array(0, role_flags.size())) {
     *role_flags.at(role.to_choice({"ledger", "server", "gateway"})) = true;
@@ -282,13 +324,34 @@ GroupPlan read_group_plan(const ConfigFile& file) {
   return plan;
 }
 
+const RouterLink* HostPlan::find_link(size_t router_index) const {
+  const auto link = std::ranges::find(links, router_index, &RouterLink::router_index);
+  return link == links.end() ? nullptr : &*link;
+}
+
+std::optional<ZoneInventory> count_zone_hosts(const GroupPlan& plan) {
+  if (plan.hosts.front().zone.empty()) return std::nullopt;
+  ZoneInventory inventory;
+  for (const HostPlan& host : plan.hosts) {
+    ZoneCounts& counts = inventory.zones[host.zone];
+    for (size_t* count : {&counts.ledger_member_count, &inventory.ledger_member_count})
+      *count += host.is_ledger_member ? 1 : 0;
+    for (size_t* count : {&counts.server_count, &inventory.server_count}) *count += host.is_server ? 1 : 0;
+    counts.gateway_count += host.is_gateway ? 1 : 0;
+  }
+  return inventory;
+}
+
 std::set<IpAddress> list_private_addresses(const GroupPlan& plan) {
   std::set<IpAddress> addresses;
   const auto add_addresses = [&](const IpAddress& address, const std::optional<IpAddress>& ipv6_address) {
     addresses.insert({address, ipv6_address.value_or(address)});
   };
   if (plan.bgp) {
-    for (const RouterPlan& router : plan.bgp->routers) add_addresses(router.address, router.ipv6_address);
+    for (const RouterPlan& router : plan.bgp->routers) {
+      add_addresses(router.address, router.ipv6_address);
+      if (router.backbone) add_addresses(router.backbone->address, router.backbone->ipv6_address);
+    }
   }
   for (const HostPlan& host : plan.hosts) {
     add_addresses(host.address, host.ipv6_address);

@@ -6,12 +6,15 @@
 #include <vector>
 
 #include "base/config_file.h"
+#include "ctl/setup/zone_risks.h"
 #include "provisioning/radius_config.h"
 
 namespace stackbond {
 
 // Both ends of the BGP session between a host and a router, which are on one Ethernet network.
 struct RouterLink {
+  // Into BgpPlan::routers.
+  size_t router_index = 0;
   IpAddress host_address;
   IpAddress router_address;
   // The next hops of the session's IPv6 routes. Without one, BIRD takes the link's address when the session starts.
@@ -25,21 +28,37 @@ struct HostPlan {
   // On the private network.
   IpAddress address;
   std::optional<IpAddress> ipv6_address;
+  // Empty if the plan has no zones.
+  std::string zone;
   // The addresses at which sites reach this host. Empty unless it is a server.
   std::vector<IpAddress> published_addresses;
-  // One for each element of BgpPlan::routers. Empty unless the host is a server or a gateway.
+  // One for each router of its zone. Empty unless the host is a server or a gateway.
   std::vector<RouterLink> links;
   bool is_ledger_member = false;
   bool is_server = false;
   bool is_gateway = false;
   bool is_radius_client = false;
+
+  // Returns null if the host has no session with that router.
+  [[nodiscard]] const RouterLink* find_link(size_t router_index) const;
 };
 
-// A router's addresses on the private network.
-struct RouterPlan {
-  // Also its BGP identifier.
+struct RouterAddresses {
   IpAddress address;
   std::optional<IpAddress> ipv6_address;
+};
+
+// The inherited addresses are those on the private network of its hosts. The first is also its BGP identifier.
+struct RouterPlan : RouterAddresses {
+  // Returns its end of the session with `peer`.
+  [[nodiscard]] const RouterAddresses& get_session_addresses(const RouterPlan& peer) const {
+    return zone != peer.zone && backbone ? *backbone : *this;
+  }
+
+  // Empty if it serves all hosts.
+  std::string zone;
+  // On the network that joins the routers of different zones.
+  std::optional<RouterAddresses> backbone;
 };
 
 struct BgpPlan {
@@ -77,6 +96,9 @@ struct GroupPlan {
 
 // Throws ConfigError.
 GroupPlan read_group_plan(const ConfigFile& file);
+
+// Returns nothing for a plan without zones.
+std::optional<ZoneInventory> count_zone_hosts(const GroupPlan& plan);
 
 // Returns the addresses of the hosts and the routers, on the private network and on their links.
 std::set<IpAddress> list_private_addresses(const GroupPlan& plan);
