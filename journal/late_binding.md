@@ -8,7 +8,7 @@ In one ordered stream, a packet on a 310 ms channel delays every later packet, i
 
 ## Options
 
-Both are in the product, under `scheduling`.
+Both were in the product until 0.3.0 (eae0d1e), under `scheduling`.
 
 | Channels | Late binding: Mbit/s, call p50 / p99 ms | Earliest arrival |
 |---|---|---|

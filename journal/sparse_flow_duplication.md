@@ -1,6 +1,6 @@
 # Duplicating sparse flows
 
-Simulated with `link_bench calls`: 200 bytes every 20 ms in both directions for 600 s, on channels of 12 and 25 ms.
+A rule has replaced this option ([real_time_flows.md](real_time_flows.md)). Simulated with `link_bench calls` of eae0d1e: 200 bytes every 20 ms in both directions for 600 s, on channels of 12 and 25 ms.
 
 ## Problem
 
