@@ -18,7 +18,8 @@ that the others would have carried within 12 s raises that time for the next one
 | The same with BBR | 31, 34, 32 | 57, 60, 58 |
 | A transfer uses half of the metered channel: CUBIC, BBR, BBR in a VPN | 55, 31, 20 | 55, 54, 45 |
 
-Real: the video sends 0% instead of 41%. BBR got 34.6 to 35.7 Mbit/s in 20 s with 4 s, against a target of 35, because its ramp takes another 4 s. Hence 3.4 s.
+Real: the video sends 0% instead of 41%. BBR got 34.6 to 35.7 Mbit/s in 20 s with 4 s, against a target of 35, because its ramp takes another 4 s. Hence 3.4 s,
+which gave 35.6 to 36.6 on three seeds, and no simulated count fell. The videos with segments of 10 s then lasted 200 s instead of 120, which dilutes their one leak.
 
 ## Steps
 

@@ -318,10 +318,12 @@ void FlowQueue::run_maintenance(TimePoint now) {
     }
   }
   free_flows_.clear();
+  // A scan must not keep thousands of flows allocated.
+  const Duration quic_timeout = flow_indexes_.size() < 4 * max_searched_flow_count ? quic_flow_timeout : flow_timeout;
   for (auto index = static_cast<FlowIndex>(flows_.size()); index-- > 0;) {
     const Flow& flow = flows_[index];
     const bool is_quic = flow.profile.is_responsive() && !flow.profile.is_tcp() && !flow.profile.has_priority();
-    if (flow.key != no_flow_key && now - flow.profile.get_last_time() >= (is_quic ? quic_flow_timeout : flow_timeout)) {
+    if (flow.key != no_flow_key && now - flow.profile.get_last_time() >= (is_quic ? quic_timeout : flow_timeout)) {
       // The batch may have one of its packets.
       distribute_batch();
       if (!flow.is_scheduled) remove_flow(index);

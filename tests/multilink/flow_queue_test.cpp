@@ -242,6 +242,42 @@ TEST_F(FlowQueueTest, AppliesTheDelayFloorOnlyToALongHeavyFlow) {
   EXPECT_EQ(dequeue_port(), 2);
 }
 
+TEST_F(FlowQueueTest, RemembersAnIdleQuicConnectionUnlessThereAreHundreds) {
+  const auto make_quic_packet = [](uint8_t port, bool is_handshake) {
+    Bytes packet = make_packet(port);
+    packet[9] = 17;
+    packet[28] = is_handshake ? 0xc0 : 0x40;
+    packet[32] = 1;
+    return packet;
+  };
+  for (const int connection_count : {10, 250}) {
+    for (int port = 0; port < connection_count; ++port)
+      enqueue_packets(1, make_quic_packet(static_cast<uint8_t>(port), true));
+    while (dequeue_packet()) {
+    }
+    queue.run_maintenance(now += 10s);
+    enqueue_packets(1, make_quic_packet(1, false));
+    EXPECT_EQ(queue.is_in_slow_start(), connection_count == 10);
+  }
+}
+
+TEST_F(FlowQueueTest, KeepsEachFlowsOrderWhenThousandsOfFlowsShareKeys) {
+  constexpr uint16_t flow_count = 6000;
+  for (uint8_t round = 0; round < 3; ++round) {
+    for (uint16_t port = 0; port < flow_count; ++port) {
+      Bytes packet = make_packet(0, 60);
+      boost::endian::store_big_u16(&packet[20], port);
+      packet.back() = round;
+      enqueue_packets(1, packet);
+    }
+    queue.run_maintenance(now);
+  }
+  std::vector<uint8_t> next_rounds(flow_count);
+  while (const QueuedPacket packet = dequeue_packet())
+    ASSERT_EQ(packet.get_bytes().back(), next_rounds[boost::endian::load_big_u16(&packet.get_bytes()[20])]++);
+  EXPECT_THAT(next_rounds, testing::Each(3));
+}
+
 TEST(IpPacketTest, FindsTheHandshakesOfTcpAndQuicOnAnyPort) {
   Bytes packet = make_packet(1);
   EXPECT_FALSE(identify_flow(packet).is_handshake);
