@@ -27,7 +27,7 @@ sending and receiving. Servers use no disk.
 
 | Phase | Took | Limit | Servers done: half, 90%, last | One site: median, p99 | Worker: user, kernel, queued, asleep | Ledger: CPU, disk | Waiting for | Why the last were last |
 |---|---|---|---|---|---|---|---|---|
-| The peak through all faults (P): CPU time per Gbit | 1.67 s; 1.42 to 1.47 on a quiet machine without faults | 0.37 s | A stream has no end. Workers' load: median 0.82, 90% 0.89, most 0.93 CPUs | A call's added delay: 9, 39 ms | 38, 41%, and 21% idle | 5% of all CPU time, no disk | Nothing: it computes. Servers take 54% of the time, gateways 29% and their interrupts 12%. | No tail: the busiest worker has 14% more load than the median. |
+| The peak through all faults (P): CPU time per Gbit | 1.67 s; [a quiet machine](peak_runs.md) needs less | 0.37 s | A stream has no end. Workers' load: median 0.82, 90% 0.89, most 0.93 CPUs | A call's added delay: 9, 39 ms | 38, 41%, and 21% idle | 5% of all CPU time, no disk | Nothing: it computes. Servers take 54% of the time, gateways 29% and their interrupts 12%. | No tail: the busiest worker has 14% more load than the median. |
 | An owner of 1,673 crashes at the peak (P) | 0.63 s | 0.34 s | Sites, not servers: 0.28, 0.32, 0.63 s | 283, 397 ms | As above | | The silence timeout | Not traced |
 | 40,000 dial in 20 s (A) | 20.17 s | 20.03 s; one site 34 ms | 20.07, 20.09, 20.17 s | 69, 180 ms | 5, 7, 6, 82% | 38, 42% | The sites' schedule. One site waits 41 ms for its commit, and 27 ms for the answer. | A slower machine: the last server had fewer sites than the mean. |
 | 30,000 redial in 20 s (A) | 20.24 s | 20.06 s; one site 58 ms | 20.14, 20.15, 20.24 s | 125, 434 ms | 6, 8, 6, 80% | 25, 24% | The schedule. One site waits 95 ms for its commit, which a busy client defers by up to 45 ms. | The same server |
@@ -46,7 +46,7 @@ A crash is the silence timeout of 250 ms, the orphans' commits at etcd's measure
 |---|---|---|
 | P | 60 Gbit/s offered, dilated 32 times, beside other work | Valid, with no violation. An owner and a gateway crash, channels stall, and 30,000 sites redial in 10 s, so 47 Gbit/s arrive on average. |
 | A | 2.0 Gbit/s | No violation. Invalid: one site host lagged by 20 ms at p95, which is the limit. |
-| B | 1.1 Gbit/s | Valid. 100 late joins, and 6 late resumptions. |
+| B | 1.1 Gbit/s | Valid. 100 late joins, and 5 late resumptions. |
 | C | 1.0 Gbit/s | No violation. Invalid: 30 ms of lag. |
 | D, like C without the five slowest site hosts | 1.0 Gbit/s | Invalid: another host lagged by 85 ms. 10 late joins. The crash took 1.27 s. |
 | 30,000 redial in 1 s, and in 2 s | 1 Gbit/s | No report: the site hosts ran out of ports or descriptors. The crash of 12 servers that followed is therefore unmeasured. |
@@ -57,7 +57,7 @@ A crash is the silence timeout of 250 ms, the orphans' commits at etcd's measure
 **The data plane computes, at 4 times its limit,** evenly over the machines, and over half of it in the kernel. So each packet must cost less: fewer trunks, fuller batches and
 one pass of BPF. That is the next speed work, from the [baseline](lab_baseline.md).
 
-**The control plane waits, and does not compute.** No thread was busy for over 30% of any phase. The brief's redial and crash are within 1.01 and 3 times their limits. So the
+**The control plane waits, and does not compute.** No role's threads were busy for over 30% of any phase, on average. The brief's redial takes 1.01 times its limit, and its crash 2.7 to 3.7 times. So the
 work is in coordination:
 
 1. **A site tried the sorted addresses in order,** and a rack or a zone has adjacent ones. Each attempt now crosses the golden section of the list. With 12 of 24 servers lost under
@@ -66,9 +66,11 @@ work is in coordination:
 2. **A server whose monitors failed with it waits for the ring to form again.** A monitor that misses a target now asks a sample of all members at once.
 3. **A noisy host extends the silence timeout.** The eviction took 0.48 to 0.64 s in three of four runs with one crash, against the timeout of 0.25 s. The likely cause is the extension of 8 times the
    slowest recent heartbeat. Not changed.
-4. **The commits of a mass failure have a tail of 1.8 s,** with etcd a quarter busy. That run had 6,908 conflicting commits, against 789 and 2,420 in the others. My guess is that
+4. **The commits of a mass failure have a tail of 1.8 s,** with etcd a quarter busy. That run had 6,908 conflicting commits, against 789 to 3,924 in the others. My guess is that
    awards time out after 50 ms while a winner works through 835 of them. Not traced, and not changed.
 5. **Above 6,000 dials a second, lateness feeds itself.** Each repeat of a late join leaves from a new port, up to 13 in its first second. At 15,000 a second that exhausted the site hosts' sockets. It would also
    fill a carrier's NAT. Not changed.
+
+In every run, 5,052 to 11,231 of about 285,000 joins were first refused with `timeout`, and accepted up to 3 s later. The dilated run had none.
 
 The cluster took 77 core-hours.
