@@ -55,6 +55,8 @@ void Fabric::create_links(const std::vector<FabricHost>& hosts) {
   for (const FabricHost host : hosts) {
     // The early lookup finds only connected sockets, and stackbond has none.
     get_namespace(host).set_sysctl("ipv4/udp_early_demux", "0");
+    // As in the sysctl.conf of `stackbondctl init`.
+    get_namespace(host).set_sysctl("ipv4/tcp_min_rtt_wlen", "2");
     get_namespace(host).run_ip_commands(
         {fmt::format("address add {}/16 dev eth0", format_ipv4(host)), "link set eth0 up"});
     route_sockets_.try_emplace(host, get_namespace(host), "eth0");

@@ -1,6 +1,6 @@
 #include "net/tcp_transport.h"
 
-#include <netinet/tcp.h>
+#include <linux/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include <cerrno>
@@ -28,8 +28,14 @@ constexpr int rto_min_microseconds = 12000;
 // The kernel delays an acknowledgement until the next read if the unread data would shrink the window. A paced thread
 // reads every 2 ms, which a sender with a small congestion window cannot afford. The window therefore stays far below
 // the buffer, whose size the kernel doubles.
-constexpr int max_window_size = 4 << 20;
+// A path that loses packets needs a window of two round trips.
+constexpr int max_window_size = 8 << 20;
 constexpr int receive_buffer_size = 2 * max_window_size;
+
+// A kernel without the algorithm keeps the present one.
+void set_congestion_control(int descriptor, std::string_view name) {
+  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
+}
 
 // Keepalives only reclaim the descriptors of vanished peers. The protocols detect failures much sooner.
 void set_stream_options(int descriptor) {
@@ -44,9 +50,7 @@ void set_stream_options(int descriptor) {
   setsockopt(descriptor, IPPROTO_TCP, tcp_rto_min_option, &rto_min_microseconds, sizeof(int));
   // Without CAP_NET_ADMIN the kernel keeps sizing the buffer.
   setsockopt(descriptor, SOL_SOCKET, SO_RCVBUFFORCE, &receive_buffer_size, sizeof(int));
-  // BBR paces with a timer per segment and halts the stream for 200 ms every 10 s. Without CUBIC the default stays.
-  constexpr std::string_view algorithm = "cubic";
-  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());
+  set_congestion_control(descriptor, "cubic");
 }
 
 FileDescriptor start_connection(const SocketAddress& remote) {
@@ -57,6 +61,28 @@ FileDescriptor start_connection(const SocketAddress& remote) {
     throw_system_error("connect failed");
   }
   return descriptor;
+}
+
+tcp_info read_tcp_information(const FileDescriptor& descriptor) {
+  tcp_info information{};
+  socklen_t size = sizeof information;
+  getsockopt(descriptor.get(), IPPROTO_TCP, TCP_INFO, &information, &size);
+  return information;
+}
+
+void update_congestion_control(const FileDescriptor& descriptor, CongestionControlSelector& selector) {
+  const TimePoint now = read_monotonic_clock();
+  if (!selector.is_sample_due(now)) return;
+  const tcp_info information = read_tcp_information(descriptor);
+  const auto action = selector.select_action(
+      {Duration(information.tcpi_rtt), Duration(information.tcpi_min_rtt), information.tcpi_total_retrans}, now);
+  if (action == CongestionControlSelector::Action::none) return;
+  // Only a change of the algorithm restarts it.
+  set_congestion_control(descriptor.get(), "cubic");
+  if (action == CongestionControlSelector::Action::start_cubic) return;
+  set_congestion_control(descriptor.get(), "bbr");
+  // The kernel's own limit is 4 MiB.
+  setsockopt(descriptor.get(), SOL_SOCKET, SO_SNDBUFFORCE, &max_window_size, sizeof(int));
 }
 
 // Returns how many bytes the kernel has accepted. A failed socket is also readable, so read_stream() reports it after
@@ -111,11 +137,16 @@ MutableByteView TcpTransport::append_stream_data(StreamId stream_id, size_t size
 }
 
 uint64_t TcpTransport::get_retransmission_count(StreamId stream_id) const {
-  tcp_info information{};
-  socklen_t size = sizeof information;
   const Stream* stream = find_stream(stream_id);
-  if (stream != nullptr) getsockopt(stream->descriptor.get(), IPPROTO_TCP, TCP_INFO, &information, &size);
-  return information.tcpi_total_retrans;
+  return stream != nullptr ? read_tcp_information(stream->descriptor).tcpi_total_retrans : 0;
+}
+
+StreamPathState TcpTransport::read_path_state(StreamId stream_id) const {
+  const Stream* stream = find_stream(stream_id);
+  if (stream == nullptr) return {};
+  const tcp_info information = read_tcp_information(stream->descriptor);
+  return {Duration(information.tcpi_rtt),
+          information.tcpi_notsent_bytes + stream->output.size() - stream->written_size};
 }
 
 size_t TcpTransport::get_backlog_size(StreamId stream_id) const {
@@ -138,6 +169,7 @@ void TcpTransport::flush() {
     const ByteView rest = data.subspan(send_bytes(stream->descriptor, data));
     stream->output.assign(rest.data(), rest.data() + rest.size());
     loop_.set_write_interest(stream->descriptor.get(), !rest.empty());
+    update_congestion_control(stream->descriptor, stream->congestion_control);
   }
   staged_output_.clear();
 }
@@ -203,6 +235,7 @@ void TcpTransport::write_stream(StreamId stream_id) {
     output.erase(output.begin(), output.begin() + static_cast<ptrdiff_t>(std::exchange(stream->written_size, 0)));
   }
   loop_.set_write_interest(stream->descriptor.get(), !output.empty());
+  update_congestion_control(stream->descriptor, stream->congestion_control);
 }
 
 void TcpTransport::report_failure(StreamId stream_id) {

@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "base/io.h"
+#include "base/stream_path_state.h"
+#include "net/congestion_control_selector.h"
 #include "net/event_loop.h"
 
 namespace stackbond {
@@ -33,6 +35,7 @@ class TcpTransport final : public StreamTransport {
   MutableByteView append_stream_data(StreamId stream_id, size_t size) override;
   [[nodiscard]] size_t get_backlog_size(StreamId stream_id) const override;
   [[nodiscard]] uint64_t get_retransmission_count(StreamId stream_id) const override;
+  [[nodiscard]] StreamPathState read_path_state(StreamId stream_id) const;
   [[nodiscard]] size_t get_descriptor_share() const override { return descriptor_share_; }
   // Queued data that the kernel does not accept at once is discarded.
   void close_stream(StreamId stream_id) override;
@@ -50,6 +53,7 @@ class TcpTransport final : public StreamTransport {
     OutputBuffer output;
     // The prefix of `output` that the kernel has accepted.
     size_t written_size = 0;
+    CongestionControlSelector congestion_control;
   };
 
   [[nodiscard]] Stream* find_stream(StreamId stream_id) const;

@@ -178,6 +178,7 @@ TEST_F(InitTest, DisablesDuplicateAddressDetectionWhereBirdRuns) {
   for (const char* subdirectory : {"hosts/core-2", "routers/10.0.0.254"})
     EXPECT_THAT(read_whole_file(directory_ / subdirectory / "sysctl.conf"),
                 HasSubstr("\nnet.ipv6.conf.*.accept_dad = 0\n"));
+  EXPECT_THAT(read_whole_file(directory_ / "hosts/core-2/sysctl.conf"), HasSubstr("\nnet.ipv4.tcp_min_rtt_wlen = 2\n"));
 }
 
 TEST_F(InitTest, RoutersInstallEachOthersDefaultRouteInAdvance) {

@@ -218,7 +218,8 @@ Files make_host_files(const GroupPlan& plan, const HostPlan& host, const std::fi
     files["monitoring.token"] = read_whole_file(secrets / "monitoring.token");
     if (plan.bgp) {
       files["bird.conf"] = format_host_bird_config(*plan.bgp, host);
-      files["sysctl.conf"] = bgp_kernel_settings;
+      files["sysctl.conf"] = std::string(bgp_kernel_settings) +
+                             "# Lets a trunk follow a route that has become longer.\nnet.ipv4.tcp_min_rtt_wlen = 2\n";
     }
   }
   if (host.is_gateway) {
