@@ -85,7 +85,8 @@ bench: build
 	$(SUDO) bench/agent_cost.py
 	-$(SUDO) bench/matrix.py
 	$(SUDO) bench/efficiency.py $(SCENARIO_DIRECTORY)/efficiency.toml --further-scenarios $(SCENARIO_DIRECTORY)/efficiency_mtu_1500.toml
-	$(SUDO) bench/overload.py $(SCENARIO_DIRECTORY)/overload_calls.toml
+	-$(SUDO) bench/overload.py
+	$(SUDO) bench/stalls.py $(SCENARIO_DIRECTORY)/overload_calls.toml
 	$(SUDO) bench/data_paths.py $(SCENARIO_DIRECTORY)/efficiency.toml
 
 test:

@@ -99,6 +99,11 @@ groups:
         for: 5m
         annotations: *problem
 
+      - alert: StackbondGatewayOverloaded
+        expr: max without (message) (max_over_time(stackbond_problem{code="gateway_overloaded"}[1m]))
+        for: 2m
+        annotations: *problem
+
       - alert: StackbondBgpSession
         expr: max without (message) (stackbond_problem{code="bgp_session"})
         for: 1m
@@ -165,15 +170,6 @@ groups:
         annotations:
           summary: "The gateway at {{ $labels.instance }} drops a flood of {{ $value | humanize }} packets per second"
           description: "`stackbondctl top --sort dropped` names a flooded subscriber."
-
-      - alert: StackbondGatewayOverloaded
-        expr: >
-          rate(stackbond_gateway_core_port_dropped_packets_total[1m])
-          + rate(stackbond_gateway_trunk_dropped_packets_total[1m]) >= 1000
-        labels: {severity: warning, code: gateway_overloaded}
-        annotations:
-          summary: "The gateway at {{ $labels.instance }} drops {{ $value | humanize }} packets per second under overload"
-          description: Check the CPU of the gateway and of the servers.
 
       - alert: StackbondSlowJoins
         expr: histogram_quantile(0.99, sum by (le) (rate(stackbond_server_join_duration_seconds_bucket[5m]))) > 0.25

@@ -46,7 +46,7 @@ struct CoreDrops {
   BundleId bundle_id{};
   // Above the bundle's rate limit, or for an unassigned address.
   uint64_t flood_count = 0;
-  // The thread's ring was full, or the core had marked congestion on a packet without ECN.
+  // Above a fair share, or the thread's ring was full, or the core had marked congestion on a packet without ECN.
   uint64_t overflow_count = 0;
 
   friend bool operator==(const CoreDrops&, const CoreDrops&) = default;
@@ -62,6 +62,9 @@ class CorePort {
  public:
   // The limit of a bundle without set_packet_rate_limit(), in packets per second: 3 Gbit/s of full-size packets.
   static constexpr uint32_t max_bundle_packet_rate = 250'000;
+
+  // The initial value of set_thread_share().
+  static constexpr Duration share_burst_duration = 64ms;
 
   virtual ~CorePort() = default;
 
@@ -111,6 +114,10 @@ class CorePort {
   virtual void remove_destination(const IpPrefix& /*prefix*/, BundleId /*bundle_id*/) {}
   // The kernel drops the bundle's downstream packets above `packet_rate` per second.
   virtual void set_packet_rate_limit(BundleId /*bundle_id*/, uint32_t /*packet_rate*/) {}
+  // It also drops those above the lower of two rates of FairShare, that of the bundle's owner and that of this thread,
+  // and spares the bundle's calls. Unused share lasts for `burst_duration`.
+  virtual void set_owner_share(BundleId /*bundle_id*/, uint32_t /*packet_rate*/) {}
+  virtual void set_thread_share(uint32_t /*packet_rate*/, Duration /*burst_duration*/) {}
 };
 
 }  // namespace stackbond

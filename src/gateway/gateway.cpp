@@ -35,6 +35,10 @@ class Gateway::Impl {
         context_{options_, store, streams, acceptor_, random, core_port} {
     context_.forwarder.set_claim_hook(
         [this](ShardId shard_id, BundleId bundle_id) { shards_.at(shard_id).prepare_claim(bundle_id); });
+    context_.forwarder.set_path_reader([this](StreamId id) {
+      return options_.read_path_state ? options_.read_path_state(id)
+                                      : StreamPathState{{}, context_.streams.get_backlog_size(id)};
+    });
     context_.witnesses.set_count_handler([this](const witness::Counts& counts) {
       if (shards_.contains(counts.shard_id)) shards_.at(counts.shard_id).get_counters().merge_counts(counts);
     });
@@ -50,7 +54,18 @@ class Gateway::Impl {
 
   void set_core_lag(Duration lag) { context_.core_lag = lag; }
 
-  void add_busy_time(Duration duration) { load_meter_.add_busy_time(duration); }
+  void record_iteration(Duration busy_time, size_t core_backlog_size, TimePoint now) {
+    load_meter_.add_busy_time(busy_time);
+    context_.forwarder.update_fair_share(busy_time, core_backlog_size, now);
+  }
+
+  [[nodiscard]] bool has_backlog() const { return context_.forwarder.has_backlog(); }
+
+  // An overloaded thread drops most of an old backlog, which takes far less time.
+  [[nodiscard]] size_t get_read_budget() const {
+    const bool has_old_backlog = context_.forwarder.is_limiting() && context_.core_lag > timing::heartbeat_interval;
+    return context_.forwarder.get_read_budget() * (has_old_backlog ? 4 : 1);
+  }
 
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
     set_time(now);
@@ -101,6 +116,7 @@ class Gateway::Impl {
     deadline = std::min({deadline, context_.witnesses.poll(), context_.forwarder.poll(now)});
     load_meter_.record_poll(now, deadline);
     context_.load = load_meter_.get_load();
+    if (context_.forwarder.is_limiting()) context_.load.is_overloaded = true;
     return deadline;
   }
 
@@ -326,7 +342,13 @@ void Gateway::count_core_drops(const CoreDrops& drops) { impl_->count_core_drops
 
 void Gateway::set_core_lag(Duration lag) { impl_->set_core_lag(lag); }
 
-void Gateway::add_busy_time(Duration duration) { impl_->add_busy_time(duration); }
+void Gateway::record_iteration(Duration busy_time, size_t core_backlog_size, TimePoint now) {
+  impl_->record_iteration(busy_time, core_backlog_size, now);
+}
+
+bool Gateway::has_backlog() const { return impl_->has_backlog(); }
+
+size_t Gateway::get_read_budget() const { return impl_->get_read_budget(); }
 
 void Gateway::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
   impl_->handle_stream_data(stream_id, data, now);

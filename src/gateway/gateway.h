@@ -8,6 +8,7 @@
 
 #include "base/io.h"
 #include "base/random.h"
+#include "base/stream_path_state.h"
 #include "base/time.h"
 #include "crypto/group_keyring.h"
 #include "gateway/core_port.h"
@@ -39,6 +40,8 @@ struct GatewayOptions {
   std::function<int64_t(TimePoint)> convert_to_unix_ms = [](TimePoint time) { return time.time_since_epoch() / 1ms; };
   // May be null.
   std::shared_ptr<CountArchive> count_archive;
+  // Without it, the gateway knows only StreamTransport::get_backlog_size() of a trunk's path.
+  std::function<StreamPathState(StreamId)> read_path_state;
   // Adds what only the daemon knows. The first thread calls it.
   std::function<void(management::GatewayStatus&)> fill_host_status = [](management::GatewayStatus&) {};
 };
@@ -98,13 +101,18 @@ class Gateway {
   void count_core_drops(const CoreDrops& drops);
   // `lag` is at least the age of the oldest packet that waits at the core port. A handover and a shutdown wait for it.
   void set_core_lag(Duration lag);
-  // Call it before each poll, with the time since the previous one in which the thread had work.
-  void add_busy_time(Duration duration);
+  // Call it before each poll, with the time since the previous one in which the thread had work, and the bytes that
+  // wait at the core port. Without it, the thread never counts as overloaded.
+  void record_iteration(Duration busy_time, size_t core_backlog_size, TimePoint now);
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id);
   void handle_query(GatewayQuery query);
   // Also call this after the store has run callbacks.
   TimePoint poll(TimePoint now);
+  // Returns whether the latest poll has stopped at its work limit.
+  [[nodiscard]] bool has_backlog() const;
+  // Returns how many packets from the core the caller may pass before the next poll.
+  [[nodiscard]] size_t get_read_budget() const;
 
   // Hands over every shard that has a standby, and saves the accounts of the others. is_finished() becomes true after
   // that, or after `timeout`. The timeout restarts while no other process could replace this one: a missing ledger

@@ -122,6 +122,9 @@ void add_gateway_metrics(const management::GatewayStatus& status, const ShardTot
   metrics.add_gauge("stackbond_gateway_ready", "1 if /readyz answers 200.", !find_unreadiness_cause(status));
   metrics.add_gauge("stackbond_gateway_draining", "1 while the gateway is drained or shutting down.",
                     status.is_draining());
+  metrics.add_gauge("stackbond_gateway_utilization_ratio",
+                    "The highest share of any thread's time in which it had work.", status.busy_share());
+  metrics.add_gauge("stackbond_gateway_overloaded", "1 while a thread is short of CPU time.", status.is_overloaded());
   metrics.add_gauge("stackbond_gateway_trunks", "Connections from the servers' workers.", status.trunk_count());
   metrics.add_gauge("stackbond_gateway_bundles", "Bundles that an owner has claimed.", status.bundle_count());
   for (const management::ShardStatus& shard : status.shards()) add_shard_metrics(shard, totals, metrics);

@@ -230,6 +230,10 @@ TimePoint DataSender::send_by_schedule(const Schedule& schedule, TimePoint now) 
 }
 
 TimePoint DataSender::get_start_time(const Assignment& assignment, const Schedule& schedule) const {
+  // The limit does not cover preloaded packets, so they would keep an overloaded owner busy, and then be dropped.
+  const bool is_needless =
+      is_agent_ && assignment.is_slow && 2 * source_.get_max_rate() < schedule.assignments.front().channel.capacity;
+  if (is_needless) return source_.get_rate_limited_until() + rate_limit_memory;
   if (!is_overflow_channel(assignment, schedule)) return distant_past;
   if (get_overflow_kbps(schedule, channels_, source_.get_max_rate()) == 0)
     return source_.get_rate_limited_until() + rate_limit_memory;

@@ -37,7 +37,7 @@ class DataSender {
  public:
   DataSender(PacketPool& pool, bool retains_packets, ChannelSet& channels, PacketSourceListener& listener,
              DatagramOutput& output)
-      : channels_(channels), output_(output), source_(pool, retains_packets, listener) {}
+      : channels_(channels), output_(output), source_(pool, retains_packets, listener), is_agent_(retains_packets) {}
 
   void set_options(const LinkOptions& options) { source_.get_queue().set_options(options); }
   void set_rationed_rate(uint32_t bytes_per_second) {
@@ -108,6 +108,7 @@ class DataSender {
   ChannelSet& channels_;
   DatagramOutput& output_;
   PacketSource source_;
+  bool is_agent_;
   // Ends with each maintenance, and with each change of the channels.
   std::optional<LightRoute> light_route_;
   ChannelClasses classes_;

@@ -18,6 +18,8 @@ constexpr size_t max_polled_bundle_count = 256;
 // Together these limit a worker to 16 commits of quota counts per second.
 constexpr Duration quota_check_interval = 4s;
 constexpr size_t max_quota_report_count = 64;
+// Calls pass the queues at the gateways, so those may be this much longer than the worker's own.
+constexpr int trunk_queue_delay_divisor = 3;
 
 template <typename Record>
 constexpr LinkAccess record_access = std::is_same_v<Record, trunk::DownstreamPacket> ? LinkAccess::enqueue
@@ -127,6 +129,23 @@ void BundleTable::handle_stream_data(StreamId stream_id, ByteView data, TimePoin
 
 void BundleTable::handle_stream_closed(StreamId stream_id, TimePoint /*now*/) {
   trunks_.handle_stream_closed(stream_id);
+}
+
+void BundleTable::update_fair_share(Duration busy_time, Duration datagram_delay, TimePoint now) {
+  OverloadController& overload = environment_.overload;
+  const double queue_seconds =
+      static_cast<double>(trunks_.get_queued_cost()) / std::max(overload.get_downstream_cost_rate(), 1.0);
+  const auto queue_delay = std::chrono::duration_cast<Duration>(std::min(queue_seconds, 1.0) * 1s);
+  overload.add_busy_time(busy_time);
+  // A queue that waits for an idle worker has another cause, such as a lossy trunk.
+  const bool is_saturated = overload.is_saturated(now);
+  overload.update_share({is_saturated ? queue_delay / trunk_queue_delay_divisor : 0s, datagram_delay}, now);
+  trunks_.set_load({overload.get_share().down_packet_rate, is_saturated});
+  const uint32_t rate = select_lower_rate(overload.get_share().up_packet_rate, trunks_.get_lowest_up_packet_rate());
+  const bool is_cut = rate != 0 && (polled_packet_rate_ == 0 || rate < polled_packet_rate_ / 4);
+  polled_packet_rate_ = is_cut || rate == 0 ? rate : std::max(rate, polled_packet_rate_);
+  // The idle bundles must tell their sites too.
+  for (SlotIndex index = 0; is_cut && index < slots_.size(); ++index) request_poll(index);
 }
 
 void BundleTable::poll_due_bundles(TimePoint now) {

@@ -35,6 +35,10 @@ class BundleTable {
 
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id, TimePoint now);
+  // Call it before poll(). `datagram_delay` is the longest time for which a datagram since the previous call has
+  // waited.
+  void update_fair_share(Duration busy_time, Duration datagram_delay, TimePoint now);
+  [[nodiscard]] bool is_limiting() const { return environment_.overload.is_limiting(); }
   // Polls a bounded number of the bundles that are due, longest waiting first.
   TimePoint poll(TimePoint now);
   [[nodiscard]] bool has_due_bundles() const { return !due_slots_.empty(); }
@@ -95,6 +99,8 @@ class BundleTable {
   std::deque<FinalAccount> final_accounts_;
   // The arrival time of the trunk data being handled.
   TimePoint receive_time_;
+  // The highest upstream share since every bundle was last polled for a lower one, or 0 without a limit.
+  uint32_t polled_packet_rate_ = 0;
   TimePoint ingress_check_time_ = no_deadline;
   TimePoint quota_check_time_ = distant_past;
 };

@@ -71,7 +71,9 @@ void OwnedBundle::set_rate_plan(RatePlan plan, TimePoint now) {
 }
 
 void OwnedBundle::announce_policies(TimePoint now) {
-  if (link_) link_->announce_policies(rate_plan_.up_kbps, environment_.outage_policy, now);
+  if (link_)
+    link_->announce_policies(select_lower_rate(rate_plan_.up_kbps, upstream_throttle_.get_kbps()),
+                             environment_.outage_policy, now);
 }
 
 void OwnedBundle::set_assignment(SiteAssignment assignment) {
@@ -193,6 +195,7 @@ void OwnedBundle::handle_record(const trunk::DownstreamPacket& record, TimePoint
   if (!link_ || record.packet.empty() || record.packet.size() > max_packet_size) return;
   OwnerCounts& counts = term_row_.owner;
   ++counts.received_count;
+  environment_.overload.count_downstream_packet(get_id(), record.packet.size());
   if (counts.regained_count < counts.returned_count) ++counts.regained_count;
   link_->enqueue_packet(record.packet, returned_enqueue_times_.empty() ? now : take_returned_enqueue_time());
 }
@@ -265,10 +268,17 @@ TimePoint OwnedBundle::poll(TimePoint now) {
   const TimePoint handover_deadline = has_handover_work ? poll_handover(now) : no_deadline;
   if (!link_) return no_deadline;
   link_time_ = now;
+  poll_upstream_throttle(now);
   const TimePoint skip_deadline = poll_uncertain_packets(now);
   const TimePoint link_deadline = std::min(skip_deadline, link_->poll(now));
   return std::min(
       {link_deadline, handover_deadline, poll_checkpoint(now), poll_confirmation(now), poll_idle_timeout(now)});
+}
+
+void OwnedBundle::poll_upstream_throttle(TimePoint now) {
+  const uint32_t share =
+      select_lower_rate(environment_.overload.get_share().up_packet_rate, trunk_.get_up_packet_rate());
+  if (upstream_throttle_.update_limit(share, now)) announce_policies(now);
 }
 
 TimePoint OwnedBundle::poll_uncertain_packets(TimePoint now) {
@@ -400,6 +410,8 @@ MutableByteView OwnedBundle::append_datagram(ChannelIndex channel, size_t size) 
 }
 
 void OwnedBundle::deliver_packet(SequenceNumber sequence, ByteView packet) {
+  environment_.overload.count_upstream_packet(get_id(), packet.size());
+  upstream_throttle_.count_packet(packet.size());
   if (!upstream_policer_.try_admit_packet(sequence, packet.size(), link_time_))
     return skip_packets({sequence, sequence + 1}, LossReason::rate_plan);
   record_forwarded(sequence + 1);

@@ -14,6 +14,7 @@
 #include "server/site_transport.h"
 #include "server/trunk_client.h"
 #include "server/upstream_policer.h"
+#include "server/upstream_throttle.h"
 
 namespace stackbond {
 
@@ -30,6 +31,7 @@ struct BundleEnvironment {
   std::shared_ptr<const ProfileTable> profiles;
   // Bounds the copies of receipts for all of a worker's bundles, because overload makes every channel lossy.
   TokenBucket receipt_copy_budget{200us, 500};
+  OverloadController overload{{.upstream_cost = 1.5, .is_downstream_fifo = false}};
 };
 
 // What the next term of a bundle needs to send to the site before it has heard from it.
@@ -143,6 +145,7 @@ class OwnedBundle final : private LinkListener {
   // The traffic keys are used up, or the site occupies memory with data that cannot be delivered.
   [[nodiscard]] bool needs_new_term() const;
   TimePoint poll_uncertain_packets(TimePoint now);
+  void poll_upstream_throttle(TimePoint now);
   void report_write_bound(SequenceNumber bound);
   TimePoint poll_checkpoint(TimePoint now);
   TimePoint poll_confirmation(TimePoint now);
@@ -193,6 +196,7 @@ class OwnedBundle final : private LinkListener {
   // Every lower upstream sequence number of this term has been given to the trunk.
   std::optional<SequenceNumber> forwarded_below_;
   UpstreamPolicer upstream_policer_;
+  UpstreamThrottle upstream_throttle_;
   // The time of the current call into the link.
   TimePoint link_time_;
   TimePoint next_checkpoint_time_ = distant_past;

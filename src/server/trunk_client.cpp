@@ -1,5 +1,7 @@
 #include "server/trunk_client.h"
 
+#include "base/overload_controller.h"
+
 namespace stackbond {
 namespace {
 
@@ -64,6 +66,21 @@ std::vector<ShardId> TrunkSet::list_unleased_shards() const {
     if (client.connection_ != nullptr && client.connection_->is_unleased(shard_id)) shard_ids.push_back(shard_id);
   }
   return shard_ids;
+}
+
+uint32_t TrunkSet::get_lowest_up_packet_rate() const {
+  uint32_t packet_rate = 0;
+  for (const auto& [address, connection] : connections_)
+    packet_rate = select_lower_rate(packet_rate, connection.get_gateway_load().packet_rate);
+  return packet_rate;
+}
+
+uint64_t TrunkSet::get_queued_cost() const {
+  uint64_t cost = 0;
+  for (const auto& [address, connection] : connections_) {
+    if (connection.is_reachable()) cost += connection.get_gateway_load().queued_cost;
+  }
+  return cost;
 }
 
 void TrunkSet::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
@@ -163,6 +180,7 @@ TimePoint TrunkSet::poll(TimePoint now) {
   if (now >= next_tick_time_) handle_tick(now);
   if (std::exchange(has_attachable_client_, false)) attach_clients(now);
   for (auto& [address, connection] : connections_) {
+    connection.report_load(load_, now);
     if (connection.take_flush_request()) pending_connections_.add_peer(connection.get_stream_id());
   }
   const TimePoint flush_time = pending_connections_.write_due(

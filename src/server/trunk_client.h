@@ -39,6 +39,10 @@ class TrunkClient {
   [[nodiscard]] bool is_reachable() const;
   // Returns whether the gateway has fallen so far behind that the worker should take no more upstream data.
   [[nodiscard]] bool is_congested() const;
+  // Returns the gateway's upstream FairShare.
+  [[nodiscard]] uint32_t get_up_packet_rate() const {
+    return connection_ != nullptr ? connection_->get_gateway_load().packet_rate : 0;
+  }
   // Returns whether the message that is being handled belongs to the current terms. A gateway that has lost the shard
   // can still send records for its bundles.
   [[nodiscard]] bool is_message_source() const {
@@ -112,6 +116,12 @@ class TrunkSet {
 
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id);
+  // Returns the cost of the packets that wait for this worker at the gateways.
+  [[nodiscard]] uint64_t get_queued_cost() const;
+  // Returns the lowest upstream FairShare of any gateway.
+  [[nodiscard]] uint32_t get_lowest_up_packet_rate() const;
+  // The next poll() tells the gateways.
+  void set_load(const WorkerLoad& load) { load_ = load; }
   // Sends heartbeats and the records that are due.
   TimePoint poll(TimePoint now);
 
@@ -139,6 +149,7 @@ class TrunkSet {
   // A write costs system calls at both ends.
   WriteCoalescer<StreamId> pending_connections_{{.write_interval = 1ms, .max_delay = 3500us}};
   TimePoint next_tick_time_ = distant_past;
+  WorkerLoad load_;
   // A client can attach before the next tick.
   bool has_attachable_client_ = false;
   bool has_client_awaiting_lease_ = false;

@@ -36,6 +36,10 @@ bool TrunkConnection::handle_data(ByteView data, TimePoint now, const std::funct
       if (signal->token != trunk::Token{}) next_unleased_shard_ids_.insert(signal->shard_id);
       return true;
     }
+    if (const std::optional<trunk::LoadReport> report = trunk::parse_load_report(message)) {
+      gateway_load_ = *report;
+      return true;
+    }
     const bool is_padding = signal && signal->kind == trunk::SignalKind::padding;
     const bool is_starved = signal && signal->kind == trunk::SignalKind::starved;
     if (is_padding && signal->token != trunk::Token{}) {
@@ -67,10 +71,13 @@ bool TrunkConnection::handle_tick(TimePoint now) {
     return false;
   }
   if (!is_established_) return true;
-  if (std::exchange(credited_bytes_, handled_bytes_) != handled_bytes_)
-    stream_.send_message(trunk::OwnerRecords::encode_message(trunk::Credit{handled_bytes_}));
+  if (credited_bytes_ != handled_bytes_) stream_.send_message(trunk::OwnerRecords::encode_message(take_credit()));
   if (unanswered_tick_count_++ == 0) stream_.send_message({});
   return true;
+}
+
+trunk::Credit TrunkConnection::take_credit() {
+  return {credited_bytes_ = handled_bytes_, !std::exchange(has_been_idle_, false)};
 }
 
 void TrunkConnection::send_message(ByteView message) {
@@ -87,7 +94,7 @@ bool TrunkConnection::take_flush_request() {
 
 void TrunkConnection::flush_records(TimePoint now) {
   has_requested_flush_ = false;
-  if (std::exchange(credited_bytes_, handled_bytes_) != handled_bytes_) send_record(trunk::Credit{handled_bytes_});
+  if (credited_bytes_ != handled_bytes_) send_record(take_credit());
   writer_.flush(stream_);
   unanswered_flush_time_ = std::min(unanswered_flush_time_, now);
   if (now - unanswered_flush_time_ < suspicion_delay || std::exchange(is_suspected_, true)) return;

@@ -8,6 +8,14 @@
 
 namespace stackbond {
 
+// What a worker tells the gateways about itself.
+struct WorkerLoad {
+  // Its FairShare.
+  uint32_t down_packet_rate = 0;
+  // Its latest iteration had no idle time.
+  bool is_saturated = false;
+};
+
 // The worker's end of the connection to one gateway thread: its heartbeats, and the credit for the gateway's records.
 class TrunkConnection {
  public:
@@ -37,6 +45,12 @@ class TrunkConnection {
   // Returns true once after each flush_records(), as soon as there is something to send.
   bool take_flush_request();
   void flush_records(TimePoint now);
+  // Call it once per iteration.
+  void report_load(const WorkerLoad& load, TimePoint now) {
+    has_been_idle_ = has_been_idle_ || !load.is_saturated;
+    if (is_established_) load_reporter_.update_report({load.down_packet_rate}, stream_, now);
+  }
+  [[nodiscard]] const trunk::LoadReport& get_gateway_load() const { return gateway_load_; }
 
   [[nodiscard]] const SocketAddress& get_address() const { return address_; }
   [[nodiscard]] StreamId get_stream_id() const { return stream_id_; }
@@ -45,7 +59,10 @@ class TrunkConnection {
   [[nodiscard]] bool is_suspected() const { return is_suspected_; }
   [[nodiscard]] bool is_reachable() const { return silent_tick_count_ <= unreachable_tick_count; }
   // Returns whether a heartbeat or the bundles at the gateway wait for too long, although records may still trickle.
-  [[nodiscard]] bool is_late() const { return is_starved_ || unanswered_tick_count_ > unreachable_tick_count; }
+  // An overloaded gateway is as late for every other owner.
+  [[nodiscard]] bool is_late() const {
+    return (is_starved_ || unanswered_tick_count_ > unreachable_tick_count) && gateway_load_.packet_rate == 0;
+  }
   // As of the latest answer to a heartbeat.
   [[nodiscard]] bool is_unleased(ShardId shard_id) const { return unleased_shard_ids_.contains(shard_id); }
   // Returns whether the gateway has been unreachable since that answer.
@@ -54,6 +71,10 @@ class TrunkConnection {
   [[nodiscard]] size_t get_backlog_size() const { return backlog_size_; }
 
  private:
+  trunk::Credit take_credit();
+
+  // The worker has had idle time since the latest Credit.
+  bool has_been_idle_ = false;
   bool is_handling_data_ = false;
   bool is_established_ = false;
   bool is_starved_ = false;
@@ -64,6 +85,8 @@ class TrunkConnection {
   int unanswered_tick_count_ = 0;
   int silent_tick_count_ = 0;
   size_t backlog_size_ = 0;
+  trunk::LoadReport gateway_load_;
+  trunk::LoadReporter load_reporter_;
   SocketAddress address_;
   StreamTransport& transport_;
   StreamId stream_id_;

@@ -43,6 +43,7 @@ class Worker::Impl {
 
   void handle_site_datagram(const DatagramPath& path, ByteView datagram, TimePoint now, Duration queue_delay) {
     ++status_.counters[WorkerCounter::site_datagrams_received];
+    datagram_delay_ = std::max(datagram_delay_, queue_delay);
     const auto header = parse_header(datagram);
     if (!header) return refuse_unknown_version(path, datagram, now);
     if (header->type == DatagramType::stall_report) return handle_stall_report(path, *header, datagram, now);
@@ -64,6 +65,7 @@ class Worker::Impl {
   }
 
   void handle_tunnel_datagram(ByteView datagram, TimePoint now, Duration queue_delay) {
+    datagram_delay_ = std::max(datagram_delay_, queue_delay);
     const auto opened = transport_.open_tunnel_datagram(datagram, now);
     const auto* message = std::get_if<PeerEnvelope::Message>(&opened);
     if (message == nullptr) return count_drop(std::get<DropReason>(opened));
@@ -126,7 +128,12 @@ class Worker::Impl {
   }
 
   BundleTable& get_bundles() { return bundles_; }
-  void add_busy_time(Duration duration) { load_meter_.add_busy_time(duration); }
+
+  void record_iteration(Duration busy_time, TimePoint now) {
+    load_meter_.add_busy_time(busy_time);
+    // An iteration without a datagram is no sign of an empty queue unless it is short.
+    bundles_.update_fair_share(busy_time, std::max(std::exchange(datagram_delay_, {}), busy_time), now);
+  }
 
   TimePoint poll(TimePoint now) {
     handle_forwarded_batch(now);
@@ -301,6 +308,7 @@ class Worker::Impl {
     next_status_time_ = now + status_interval - now.time_since_epoch() % status_interval;
     ingress_.expire_slots(now);
     status_.load = load_meter_.get_load();
+    if (bundles_.is_limiting()) status_.load.is_overloaded = true;
     status_.reachable_shards = bundles_.get_reachable_shards();
     status_.late_shards = bundles_.get_late_shards();
     status_.unleased_shards = bundles_.get_unleased_shards();
@@ -333,6 +341,8 @@ class Worker::Impl {
   ControlQueue control_queue_;
   WorkerStatus status_;
   ThreadLoadMeter load_meter_;
+  // The longest queue delay since record_iteration().
+  Duration datagram_delay_{};
   TimePoint next_silence_check_time_ = distant_past;
   PacketPool pool_;
   SiteTransport transport_;
@@ -372,7 +382,7 @@ void Worker::handle_command(WorkerCommand command, TimePoint now) {
   std::visit([&](const auto& value) { impl_->handle_command(value, now); }, command);
 }
 
-void Worker::add_busy_time(Duration duration) { impl_->add_busy_time(duration); }
+void Worker::record_iteration(Duration busy_time, TimePoint now) { impl_->record_iteration(busy_time, now); }
 
 bool Worker::has_backlog() const { return impl_->get_bundles().has_due_bundles(); }
 

@@ -46,8 +46,9 @@ class Worker {
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id, TimePoint now);
   void handle_command(WorkerCommand command, TimePoint now);
-  // Call it before each poll, with the time since the previous one in which the thread had work.
-  void add_busy_time(Duration duration);
+  // Call it before each poll, with the time since the previous one in which the thread had work. Without it, the
+  // worker never counts as overloaded.
+  void record_iteration(Duration busy_time, TimePoint now);
   // Does a bounded amount of work. has_backlog() tells whether some is left.
   TimePoint poll(TimePoint now);
   [[nodiscard]] bool has_backlog() const;

@@ -56,6 +56,52 @@ inline std::optional<Signal> parse_signal(ByteView message) {
   return !message.empty() && message[0] == signal_type ? decode_from_bytes<Signal>(message.subspan(1)) : std::nullopt;
 }
 
+// From either side, whenever its values change. It is a message of its own, which passes the records that wait at a
+// gateway.
+struct LoadReport {
+  // The sender's FairShare for the packets that it receives on the trunk.
+  uint32_t packet_rate = 0;
+  // From the gateway: the cost of the packets that wait for the trunk's window.
+  uint64_t queued_cost = 0;
+  STACKBOND_FIELDS(packet_rate, queued_cost);
+
+  friend bool operator==(const LoadReport&, const LoadReport&) = default;
+};
+
+// A report that only changes its values waits for this long after the previous one.
+inline constexpr Duration load_report_interval = 20ms;
+inline constexpr uint8_t load_report_type = 0xfe;
+
+// The result is framed as a record.
+inline Bytes encode_load_report(const LoadReport& report) {
+  const auto header =
+      static_cast<uint32_t>(size_t{load_report_type} << record_size_bit_count | get_encoded_size(report));
+  Bytes message = encode_to_bytes(header);
+  std::ranges::copy(encode_to_bytes(report), std::back_inserter(message));
+  return message;
+}
+
+inline std::optional<LoadReport> parse_load_report(ByteView message) {
+  if (message.size() < record_header_size || message[0] != load_report_type) return std::nullopt;
+  return decode_from_bytes<LoadReport>(message.subspan(record_header_size));
+}
+
+// Sends one side's LoadReport on one trunk.
+class LoadReporter {
+ public:
+  void update_report(const LoadReport& report, SecureStream& stream, TimePoint now) {
+    const bool is_cut =
+        report.packet_rate != 0 && (sent_.packet_rate == 0 || report.packet_rate < sent_.packet_rate / 2);
+    if (report == sent_ || (now < send_time_ + load_report_interval && !is_cut)) return;
+    send_time_ = now;
+    stream.send_message(encode_load_report(sent_ = report));
+  }
+
+ private:
+  LoadReport sent_;
+  TimePoint send_time_ = distant_past;
+};
+
 // For a term without a position. No earlier holder has written an upstream packet from `bound` on.
 // From the gateway: it precedes ClaimAccepted, and a lower bound may follow within `timeout_ms`.
 // From the owner: it waits for that, and `bound` is the end of what the site retained at the start of the term.
@@ -170,7 +216,9 @@ struct Hold {
 // The owner has handled this many bytes of the gateway's records since the start of the trunk.
 struct Credit {
   uint64_t handled_bytes = 0;
-  STACKBOND_FIELDS(handled_bytes);
+  // The worker has had no idle time since its previous Credit.
+  bool is_saturated = false;
+  STACKBOND_FIELDS(handled_bytes, is_saturated);
 };
 
 using OwnerRecords =

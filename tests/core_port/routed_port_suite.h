@@ -1,5 +1,7 @@
 #pragma once
 
+#include <thread>
+
 // The rules of every kind of port, with a Linux router as the core. A test program instantiates the suite for its
 // kinds.
 
@@ -227,19 +229,27 @@ TEST_P(RoutedPortTest, CountsAFloodForItsBundleAndSparesTheOthers) {
   EXPECT_FALSE(drops_.contains(1));
 }
 
-TEST_P(RoutedPortTest, OverloadKeepsTheRingShortAndSparesLightBundlesAndSmallPackets) {
-  constexpr size_t large_count = 400;
+TEST_P(RoutedPortTest, FairShareSparesLightBundlesAndCalls) {
+  constexpr size_t bulk_count = 400;
+  constexpr uint32_t packet_rate = 25;
   CoreInterface& port = ports_->get_port(0);
   port.add_destination(parse_prefix("100.64.0.4/32"), BundleId{3});
-  for (const bool is_overloaded : {false, true}) {
-    port.set_overloaded(is_overloaded);
-    send_datagrams("100.64.0.2:7", large_count, 1200);
-    send_datagrams("100.64.0.2:7", 1, 200);
-    send_datagrams("100.64.0.4:7", 1, 1200);
-    const std::vector<Bytes> packets = read_packets(large_count + 2);
-    EXPECT_EQ(drops_[1].overflow_count > 0, is_overloaded);
-    EXPECT_EQ(packets.size() + drops_[1].overflow_count, large_count + 2);
+  // The rates of the thread and of the owner, and the size of the bulk packets.
+  for (const auto& [thread_rate, owner_rate, size] :
+       {std::tuple(0U, 0U, 1200), {packet_rate, 0, 1200}, {0, packet_rate, 1200}, {packet_rate, 0, 64}}) {
+    port.set_thread_share(thread_rate, CorePort::share_burst_duration);
+    port.set_owner_share(BundleId{1}, owner_rate);
+    drops_.clear();
+    send_datagrams("100.64.0.2:7", bulk_count, size);
+    send_datagrams("100.64.0.2:5060", 1, 200);
+    send_datagrams("100.64.0.4:7", 1, 1100);
+    const std::vector<Bytes> packets = read_packets(bulk_count + 2);
+    EXPECT_EQ(drops_[1].overflow_count > bulk_count / 2, thread_rate + owner_rate > 0);
+    EXPECT_EQ(packets.size() + drops_[1].overflow_count, bulk_count + 2);
     EXPECT_THAT(packets, testing::Contains(testing::SizeIs(228)));
+    EXPECT_THAT(packets, testing::Contains(testing::SizeIs(1128)));
+    // The bundles regain their shares.
+    std::this_thread::sleep_for(300ms);
   }
 }
 

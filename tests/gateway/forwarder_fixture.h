@@ -39,6 +39,8 @@ class ForwarderTest : public testing::Test {
     [[nodiscard]] uint64_t get_silent_drop_count() const override { return silent_drop_count; }
     void cancel_waiting_writes() override { ++cancellation_count; }
     void set_packet_rate_limit(BundleId /*bundle_id*/, uint32_t packet_rate) override { rate_limit = packet_rate; }
+    void set_owner_share(BundleId id, uint32_t packet_rate) override { owner_shares[to_underlying(id)] = packet_rate; }
+    void set_thread_share(uint32_t packet_rate, Duration /*burst_duration*/) override { thread_share = packet_rate; }
 
     bool is_connected = true;
     bool is_returning_probes = true;
@@ -54,6 +56,8 @@ class ForwarderTest : public testing::Test {
     std::vector<Bytes> probes;
     std::map<uint32_t, std::vector<SequenceNumber>> received;
     uint32_t rate_limit = max_bundle_packet_rate;
+    std::map<uint32_t, uint32_t> owner_shares;
+    uint32_t thread_share = 0;
   };
 
   struct OwnedState {
@@ -122,6 +126,8 @@ class ForwarderTest : public testing::Test {
     for (int index = 0; index < duration / 1ms; ++index) {
       now_ += 1ms;
       if (offer_packets) offer_packets(index);
+      trunks_.set_load({.down_packet_rate = owner_share_,
+                        .is_saturated = !gateway_streams_.outputs[StreamId{owner_streams_.last_stream_id}].empty()});
       trunks_.poll(now_);
       const StreamId stream_id{owner_streams_.last_stream_id};
       if (const Bytes data = owner_streams_.take_output(stream_id); !data.empty() && is_upstream_open_) {
@@ -176,6 +182,7 @@ class ForwarderTest : public testing::Test {
   GroupKeyring group_key_{Key{1}};
   size_t read_bytes_per_millisecond_ = SIZE_MAX;
   bool is_upstream_open_ = true;
+  uint32_t owner_share_ = 0;
   std::map<uint32_t, OwnedState> owned_;
   std::map<std::pair<uint32_t, uint32_t>, FlowLog> flows_;
   std::vector<ShardId> disconnected_ids_;

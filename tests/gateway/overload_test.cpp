@@ -87,6 +87,52 @@ TEST_F(TrunkOverloadTest, WindowGrowsForAFastOwner) {
   EXPECT_LE((flows_[{2, 1}].max_delay), 5ms);
 }
 
+TEST_F(TrunkOverloadTest, UpstreamBurstIsWrittenOverSeveralPollsInOrder) {
+  constexpr uint32_t packets_per_bundle = 50;
+  read_bytes_per_millisecond_ = SIZE_MAX;
+  for (uint32_t count = 0; count < packets_per_bundle * light_id; ++count) send_upstream(1 + count % light_id);
+  send_downstream(light_id, call_port, 200);
+  size_t written_count = 0;
+  run_for(50ms, [&](int /*index*/) {
+    size_t count = 0;
+    for (const auto& [id, sequences] : core_.received) count += sequences.size();
+    EXPECT_LE(count - std::exchange(written_count, count), WorkBudget().get_upstream_count() * 2);
+  });
+  EXPECT_LE((flows_[{light_id, call_port}].max_delay), 1ms);
+  for (uint32_t id = 1; id <= light_id; ++id) {
+    EXPECT_TRUE(std::ranges::is_sorted(core_.received[id]));
+    EXPECT_EQ(owned_[id].settled_below, packets_per_bundle);
+    EXPECT_EQ(get_totals(id).up.count_packets(), packets_per_bundle);
+  }
+}
+
+TEST_F(TrunkOverloadTest, OverloadedThreadLimitsTheCorePortAndTheOwnersUntilTheLoadFalls) {
+  read_bytes_per_millisecond_ = SIZE_MAX;
+  run_for(2s);
+  run_for(100ms, [&](int /*index*/) {
+    for (uint32_t count = 0; count < 2000; ++count) send_upstream(1 + count % light_id);
+    forwarder_.update_fair_share(/*busy_time=*/1ms, /*core_backlog_size=*/0, now_);
+  });
+  const double fair_rate = static_cast<double>(WorkBudget().get_upstream_count()) * 1000 / light_id;
+  EXPECT_THAT(trunks_.get_client(first_shard).get_up_packet_rate(),
+              testing::AllOf(testing::Gt(fair_rate / 4), testing::Lt(fair_rate)));
+  EXPECT_GT(core_.thread_share, 0);
+  run_for(1s, [&](int /*index*/) { forwarder_.update_fair_share(/*busy_time=*/100us, /*core_backlog_size=*/0, now_); });
+  EXPECT_EQ(trunks_.get_client(first_shard).get_up_packet_rate(), 0);
+  EXPECT_EQ(core_.thread_share, 0);
+}
+
+TEST_F(TrunkOverloadTest, OwnersShareAppliesAtTheCorePortForTheLengthOfATerm) {
+  owner_share_ = 300;
+  run_for(5ms);
+  claim_bundle(light_id + 1);
+  EXPECT_THAT(core_.owner_shares,
+              testing::AllOf(testing::SizeIs(light_id + 1), testing::Each(testing::Pair(testing::_, 300))));
+  forwarder_.close_shard(first_shard);
+  EXPECT_EQ(core_.owner_shares[2], 0);
+  EXPECT_EQ(core_.owner_shares[1], 300);
+}
+
 TEST_F(TrunkOverloadTest, KernelLimitsABundleWhileItsOwnerDropsMostPackets) {
   read_bytes_per_millisecond_ = SIZE_MAX;
   const auto offer_and_report = [this](uint64_t total_dropped_count) {

@@ -43,8 +43,7 @@ tests:
       - {series: 'stackbond_gateway_delivered_packets_total{direction="down"}', values: 0+1000x40}
       - {series: 'stackbond_gateway_lost_packets_total{direction="down", reason="passed"}', values: 0+20x40}
       - {series: stackbond_gateway_flood_dropped_packets_total, values: 0+60000x40}
-      - {series: stackbond_gateway_core_port_dropped_packets_total, values: 0+20000x40}
-      - {series: stackbond_gateway_trunk_dropped_packets_total, values: 0+20000x40}
+      - {series: 'stackbond_problem{code="gateway_overloaded"}', values: 1x40}
       - {series: 'stackbond_gateway_sequence_errors_total{instance="g"}', values: 0+1x40}
       - {series: 'stackbond_config_last_reload_successful{instance="a"}', values: 0x40}
     promql_expr_test:

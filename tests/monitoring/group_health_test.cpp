@@ -115,6 +115,15 @@ TEST_F(GroupHealth, TellsAFloodFromAScan) {
   EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("gateway_overloaded"), HasSubstr("flood")));
 }
 
+TEST_F(GroupHealth, NamesOnlyTheOverloadedHost) {
+  observation_.gateways[1]["is_overloaded"] = true;
+  EXPECT_THAT(list_problems(), ElementsAre("warning gateway_overloaded: a thread of gateway-1 is short of CPU time"));
+  observation_.gateways[1]["is_overloaded"] = false;
+  observation_.servers[2]["is_overloaded"] = true;
+  observation_.gateway_drop_rates["gateway-0"] = {{"flood", 0}, {"unassigned_address", 0}, {"overload", 5e4}};
+  EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("server_overloaded: a worker of server-2")));
+}
+
 TEST_F(GroupHealth, BundlesOfSilentOwnersAreUnknown) {
   mark_unreachable(observation_.servers[0]);
   EXPECT_EQ(assess_group(observation_)["bundles"]["active"], 20);

@@ -83,7 +83,7 @@ void assess_server(const Json& server, const std::vector<uint32_t>& served_ids, 
     problems.add_problem(ProblemCode::shard_unreachable, name,
                          fmt::format("{} does not reach the gateway of {}", name, format_shard_ids(missed_ids)));
   }
-  if (server["utilization_percent"] >= overload_percent) {
+  if (server["utilization_percent"] >= overload_percent || server.value("is_overloaded", Json()) == true) {
     problems.add_problem(ProblemCode::server_overloaded, name,
                          fmt::format("a worker of {} uses over {}% of its CPU or buffers", name, overload_percent));
   }
@@ -94,9 +94,19 @@ void assess_gateway_drops(const GroupObservation& observation, ProblemList& prob
     if (rates.at("flood") >= min_flood_rate || rates.at("unassigned_address") >= min_unassigned_flood_rate) {
       problems.add_problem(ProblemCode::flood, name, name + " is dropping a flood; see `stackbondctl show loss`");
     }
-    if (rates.at("overload") >= min_flood_rate) {
+  }
+  const auto is_overloaded = [](const Json& host) { return host.value("is_overloaded", Json()) == true; };
+  const bool has_overloaded_server = std::any_of(observation.servers.begin(), observation.servers.end(), is_overloaded);
+  for (const Json& gateway : observation.gateways) {
+    const std::string name = gateway["name"];
+    const auto rates = observation.gateway_drop_rates.find(name);
+    if (is_overloaded(gateway)) {
       problems.add_problem(ProblemCode::gateway_overloaded, name,
-                           name + " drops packets that it or a server cannot take");
+                           fmt::format("a thread of {} is short of CPU time", name));
+    } else if (!has_overloaded_server && rates != observation.gateway_drop_rates.end() &&
+               rates->second.at("overload") >= min_flood_rate) {
+      problems.add_problem(ProblemCode::gateway_overloaded, name,
+                           name + " drops packets that it or a trunk cannot take");
     }
   }
 }

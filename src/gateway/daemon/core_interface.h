@@ -16,9 +16,8 @@ class CoreInterface : public CorePort {
   [[nodiscard]] virtual int get_descriptor() const = 0;
   // Reads until the queue is empty or about `max_count` packets have been read. Returns true in the second case.
   virtual bool read_packets(size_t max_count, const BatchHandler& handle_batch) = 0;
-  // The queue normally absorbs a stall of the thread. While `is_overloaded`, the heaviest bundles lose enough packets
-  // to keep it short.
-  virtual void set_overloaded(bool is_overloaded) = 0;
+  // Returns the bytes in the queue.
+  [[nodiscard]] virtual size_t get_backlog_size() const = 0;
   // Reports the drops since the previous call, and costs nothing without any. Throws std::runtime_error if the port has
   // lost its device or its filters.
   virtual void take_drops(const std::function<void(const CoreDrops&)>& handle_drops) = 0;

@@ -26,9 +26,10 @@ struct __attribute__((packed)) prefix_key {
 struct __attribute__((aligned(64))) core_slot {
   // The policer admits a packet unless this time is too far ahead, and then advances it by packet_interval_ns.
   __u64 next_time_ns;
-  // The same for the bundle's shares of a congested ring.
-  __u64 next_small_time_ns;
-  __u64 next_large_time_ns;
+  // The bundle has used its fair share until this time.
+  __u64 share_time_ns;
+  // The interval of its packets at the fair share of its owner, or 0 without a limit.
+  __u64 share_interval_ns;
   // The overflow count in the upper half, and the flood count in the lower. The thread reads and clears it.
   __u64 drop_counts;
   __u32 packet_interval_ns;
@@ -59,8 +60,10 @@ struct core_thread {
   __u64 deadline_ns;
   // The latest tick of the coarse clock at which the ring had a short backlog.
   __u64 short_backlog_time_ns;
-  // The ring is congested while it has more bytes than this.
-  __u64 congestion_size;
+  // The interval of each bundle's packets at the fair share of this thread, or 0 without a limit.
+  __u32 share_interval_ns;
+  // A bundle that has not used its share may send the packets of this time at once.
+  __u32 share_burst_ns;
   // The packets that the deadline filter has judged by `deadline_ns`. Concurrent increments may be lost.
   __u64 filtered_count;
   // The filter drops the Geneve datagrams with a deadline that were written with another value.

@@ -20,11 +20,15 @@
 
 // A bundle may exceed its rate by the packets of this time.
 static const __u64 burst_ns = 40000000;
-// While a ring is congested, each bundle gets one packet per interval, so the heaviest lose. The interval grows with
-// the backlog, and has this value an eighth of the ring above core_thread::congestion_size.
+// The last eighth of the ring of a stalled thread is shared too. The interval of each bundle's packets grows with the
+// backlog, up to this value.
 static const __u64 max_congested_interval_ns = 32000000;
-// Calls and acknowledgements have a separate and larger share.
-enum { max_small_packet_size = 400, small_packet_rate_multiple = 8 };
+// A sparse flow, such as a call, has small packets at a mean interval of at least sparse_interval_ns, or the code point
+// EF. Its packets take the bundle's share before others, and have at least this rate.
+enum { max_sparse_packet_size = 400, expedited_code_point = 46 };
+static const __u64 sparse_interval_ns = 8000000;
+static const __u64 sparse_burst_ns = 100000000;
+enum { flow_index_bit_count = 18, flow_tag_mask = 0xffff };
 // 10 ms at 25 Gbit/s.
 static const __u64 max_bytes_per_tick = 32 << 20;
 static const __u64 foreign_probe_interval_ns = 20000;
@@ -75,6 +79,15 @@ struct {
   __type(key, __u32);
   __type(value, struct core_slot);
 } slots SEC(".maps");
+
+// By the hash of a flow: the time until which its packets have used the rate of a sparse flow, with further bits of the
+// hash in flow_tag_mask. Only bundles with a limited share use it. A collision makes a flow sparse.
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(max_entries, 1 << flow_index_bit_count);
+  __type(key, __u32);
+  __type(value, __u64);
+} flows SEC(".maps");
 
 // The slot of each IPv4 address and IPv6 /64.
 struct {
@@ -248,11 +261,50 @@ static __always_inline int is_reserved_destination(const union ip_header* header
 static __always_inline __u64 get_congested_interval(void* ring, struct core_thread* thread, __u64 now) {
   if (thread->short_backlog_time_ns == now) return 0;
   const __u64 backlog = bpf_ringbuf_query(ring, BPF_RB_AVAIL_DATA);
-  const __u64 congestion_size = thread->congestion_size;
+  const __u64 congestion_size = ring_size / 8 * 7;
   if (backlog + max_bytes_per_tick < congestion_size) thread->short_backlog_time_ns = now;
   if (backlog <= congestion_size) return 0;
   const __u64 interval = max_congested_interval_ns * (backlog - congestion_size) / (ring_size / 8);
   return interval < max_congested_interval_ns ? interval : max_congested_interval_ns;
+}
+
+static __always_inline __u64 get_maximum(__u64 first, __u64 second) { return first > second ? first : second; }
+
+// `ports` are those of an IPv6 UDP packet.
+static __always_inline __u64 hash_flow(const union ip_header* header, __u32 slot_index, const struct udphdr* ports) {
+  const __u64 multiplier = 0x9e3779b97f4a7c15;
+  const __u32* source = header->ipv6.saddr.in6_u.u6_addr32;
+  const __u64 key = header->ipv4.version == 4
+                        ? (__u64)(header->ipv4.saddr ^ header->ipv4.protocol) << 32 | *(const __u32*)(&header->ipv4 + 1)
+                        : (__u64)(source[1] ^ source[3]) << 32 | (__u32)ports->source << 16 | ports->dest;
+  const __u64 hash = (key + slot_index * multiplier) * multiplier;
+  return (hash ^ hash >> 32) * multiplier;
+}
+
+// Records a packet of the flow, and returns whether the flow is sparse.
+__noinline int update_flow(__u64 hash, __u32 size, __u64 now) {
+  __u64* entry = find_element(&flows, hash >> (64 - flow_index_bit_count));
+  if (!entry) return 0;
+  const __u64 tag = hash >> 24 & flow_tag_mask;
+  const __u64 previous = *entry;
+  const __u64 start_time = (previous & flow_tag_mask) == tag ? get_maximum(previous, now) : now;
+  const __u64 max_time = now + 4 * sparse_burst_ns;
+  const __u64 end_time = start_time + sparse_interval_ns;
+  const __u64 time = size > max_sparse_packet_size || end_time > max_time ? max_time : end_time;
+  *entry = (time & ~(__u64)flow_tag_mask) | tag;
+  return time <= now + sparse_burst_ns;
+}
+
+// Admits `count` packets if the bundle has share left, and then charges `interval` for each.
+static __always_inline int admit_to_share(struct core_slot* slot, __u64 burst, __u64 interval, __u32 count,
+                                          int is_sparse, __u64 now) {
+  const __u64 start_time = get_maximum(slot->share_time_ns + burst, now) - burst;
+  if (start_time > (is_sparse ? now + 2 * sparse_burst_ns : now)) return 0;
+  const __u64 duration = count * (is_sparse && interval > sparse_interval_ns ? sparse_interval_ns : interval);
+  // A large aggregate must leave the sparse flows their part.
+  slot->share_time_ns =
+      is_sparse || start_time + duration < now + sparse_burst_ns ? start_time + duration : now + sparse_burst_ns;
+  return 1;
 }
 
 // Takes the IP packet of `size` bytes at `offset`, if it is a probe or belongs to a bundle. With flag_lookup_only it
@@ -307,12 +359,15 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
     count_drops(slot_index, slot, count, 0);
     return verdict_taken;
   }
-  const __u64 duration = count * get_congested_interval(ring, thread, now);
-  if (duration > 0 && !(size <= max_small_packet_size
-                            ? admit_packets(&slot->next_small_time_ns, duration / small_packet_rate_multiple, now)
-                            : admit_packets(&slot->next_large_time_ns, duration, now))) {
-    count_drops(slot_index, slot, 0, count);
-    return verdict_taken;
+  const __u64 interval = get_maximum(get_maximum(slot->share_interval_ns, thread->share_interval_ns),
+                                     get_congested_interval(ring, thread, now));
+  if (interval > 0) {
+    const int is_sparse = (get_traffic_class(&header) >> 2 & 63) == expedited_code_point ||
+                          update_flow(hash_flow(&header, slot_index, &probe.udp), size, now);
+    if (!admit_to_share(slot, thread->share_burst_ns, interval, count, is_sparse, now)) {
+      count_drops(slot_index, slot, 0, count);
+      return verdict_taken;
+    }
   }
   // RFC 6040, section 4.2.
   const __u32 ecn = get_traffic_class(&header) & 3;

@@ -124,7 +124,6 @@ class CorePortSet::Port final : public CoreInterface {
   Port(State& state, size_t thread_index, uint32_t ring_size)
       : state_(state),
         thread_index_(thread_index),
-        ring_size_(ring_size),
         ring_(state.programs.get_ring_descriptor(thread_index), ring_size),
         probe_ring_(state.programs.get_probe_ring_descriptor(thread_index), CorePrograms::probe_ring_size),
         epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll descriptor")),
@@ -134,7 +133,7 @@ class CorePortSet::Port final : public CoreInterface {
       epoll_event event{.events = EPOLLIN};
       check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event), "cannot watch a BPF ring buffer");
     }
-    set_overloaded(false);
+    set_thread_share(0, share_burst_duration);
     unfiltered_write_counts_.resize(state.link->get_router_count());
   }
 
@@ -201,6 +200,15 @@ class CorePortSet::Port final : public CoreInterface {
     state_.destinations.set_packet_rate_limit(thread_index_, bundle_id, packet_rate);
   }
 
+  void set_owner_share(BundleId bundle_id, uint32_t packet_rate) override {
+    state_.destinations.set_owner_share(thread_index_, bundle_id, packet_rate);
+  }
+  void set_thread_share(uint32_t packet_rate, Duration burst_duration) override {
+    core_thread& thread = state_.programs.get_thread(thread_index_);
+    std::atomic_ref(thread.share_burst_ns).store(std::chrono::nanoseconds(burst_duration).count());
+    std::atomic_ref(thread.share_interval_ns).store(get_share_interval_ns(packet_rate));
+  }
+
   [[nodiscard]] int get_descriptor() const override { return epoll_.get(); }
 
   bool read_packets(size_t max_count, const BatchHandler& handle_batch) override {
@@ -236,10 +244,7 @@ class CorePortSet::Port final : public CoreInterface {
     return state_.programs.decode_kernel_time(arrival_times_ns_[packet_index]);
   }
 
-  void set_overloaded(bool is_overloaded) override {
-    std::atomic_ref(state_.programs.get_thread(thread_index_).congestion_size)
-        .store(is_overloaded ? ring_size_ / 32 : ring_size_ / 8 * 7, std::memory_order_relaxed);
-  }
+  [[nodiscard]] size_t get_backlog_size() const override { return ring_.get_backlog_size(); }
 
   void take_drops(const std::function<void(const CoreDrops&)>& handle_drops) override {
     if (state_.has_link_error) std::rethrow_exception(state_.link_error);
@@ -314,7 +319,6 @@ class CorePortSet::Port final : public CoreInterface {
 
   State& state_;
   size_t thread_index_;
-  uint32_t ring_size_;
   RingReader ring_;
   RingReader probe_ring_;
   FileDescriptor epoll_;

@@ -105,6 +105,14 @@ void DestinationTable::set_packet_rate_limit(size_t thread_index, BundleId bundl
   }
 }
 
+void DestinationTable::set_owner_share(size_t thread_index, BundleId bundle_id, uint32_t packet_rate) {
+  const auto& bundles = threads_[thread_index].bundles;
+  if (const auto bundle = bundles.find(bundle_id); bundle != bundles.end()) {
+    std::atomic_ref(programs_.get_slot(bundle->second.slot_index).share_interval_ns)
+        .store(get_share_interval_ns(packet_rate), std::memory_order_relaxed);
+  }
+}
+
 void DestinationTable::add_drops(size_t thread_index, const CoreDrops& drops) {
   if (drops.flood_count + drops.overflow_count == 0) return;
   CoreDrops& total =

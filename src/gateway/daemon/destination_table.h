@@ -9,6 +9,11 @@
 
 namespace stackbond {
 
+// Converts a rate of FairShare for the kernel.
+inline uint32_t get_share_interval_ns(uint32_t packet_rate) {
+  return packet_rate == 0 ? 0 : 1'000'000'000 / packet_rate;
+}
+
 // Maintains the kernel's table from addresses to bundles, threads and rate limits. Thread-safe. The functions with a
 // `thread_index` are those of CoreInterface, and only that thread calls them.
 class DestinationTable {
@@ -22,6 +27,7 @@ class DestinationTable {
   void add_destination(size_t thread_index, const IpPrefix& prefix, BundleId bundle_id);
   void remove_destination(size_t thread_index, const IpPrefix& prefix, BundleId bundle_id);
   void set_packet_rate_limit(size_t thread_index, BundleId bundle_id, uint32_t packet_rate);
+  void set_owner_share(size_t thread_index, BundleId bundle_id, uint32_t packet_rate);
   // For drops of the thread itself.
   void add_drops(size_t thread_index, const CoreDrops& drops);
   void take_drops(size_t thread_index, const std::function<void(const CoreDrops&)>& handle_drops);

@@ -8,16 +8,12 @@ namespace {
 constexpr Duration batch_interval = 2ms;
 // Each worker of each server has one trunk.
 constexpr size_t max_connection_count = 16384;
-// An iteration reads a limited amount from each stream, and credits once. More packets from the core would starve the
-// packets that a previous holder forwards, and fill the trunks' windows.
-constexpr size_t max_core_packets_per_iteration = 2048;
-// So many full iterations in a row take about three seconds. A thread catches up sooner after a takeover or a stall.
-constexpr size_t overload_iteration_count = 1000;
 constexpr size_t max_queries_per_iteration = 4;
 constexpr Duration drop_count_interval = 20ms;
 
-GatewayOptions make_thread_options(GatewayOptions options, uint32_t thread_index) {
+GatewayOptions make_thread_options(GatewayOptions options, uint32_t thread_index, const TcpTransport& streams) {
   options.thread_index = thread_index;
+  options.read_path_state = [&streams](StreamId id) { return streams.read_path_state(id); };
   options.convert_to_unix_ms = [](TimePoint time) {
     return (std::chrono::system_clock::now().time_since_epoch() - (read_monotonic_clock() - time)) / 1ms;
   };
@@ -42,9 +38,9 @@ GatewayThread::GatewayThread(const GatewayConfig& config, uint32_t thread_index,
                {[this](StreamId id, ByteView data) { gateway_.handle_stream_data(id, data, read_monotonic_clock()); },
                 [this](StreamId id) { gateway_.handle_stream_closed(id); }}),
       store_(config.ledger),
-      gateway_(make_thread_options(config.options, thread_index), store_, streams_, connections.core_port, random_,
-               [this](GatewayQuery query) { connections_.outgoing_queries.push(std::move(query)); }) {
-  streams_.start_listening(make_thread_options(config.options, thread_index).get_own_address(), max_connection_count,
+      gateway_(make_thread_options(config.options, thread_index, streams_), store_, streams_, connections.core_port,
+               random_, [this](GatewayQuery query) { connections_.outgoing_queries.push(std::move(query)); }) {
+  streams_.start_listening(get_thread_address(config.options.trunk_address, thread_index), max_connection_count,
                            config.options.thread_count);
   loop_.add_descriptor(store_.get_event_descriptor(), [this] { run_store_callbacks(store_, is_cluster_replaced_); });
   loop_.add_descriptor(notifier_.get_descriptor(), [this] { read_shutdown_request(); });
@@ -105,15 +101,10 @@ void GatewayThread::run(const std::stop_token& stop_token) {
 bool GatewayThread::read_core_packets() {
   const TimePoint now = read_monotonic_clock();
   const bool has_backlog = connections_.core_port.read_packets(
-      max_core_packets_per_iteration,
+      gateway_.get_read_budget(),
       [this](auto packets, ByteView next_bytes) { gateway_.handle_core_packets(packets, next_bytes); });
   backlog_start_time_ = has_backlog ? std::min(backlog_start_time_, poll_time_) : no_deadline;
   gateway_.set_core_lag(has_backlog ? now - backlog_start_time_ : 0s);
-  const bool was_overloaded = backlog_iteration_count_ >= overload_iteration_count;
-  backlog_iteration_count_ = has_backlog ? backlog_iteration_count_ + 1 : 0;
-  if (was_overloaded != (backlog_iteration_count_ >= overload_iteration_count)) {
-    connections_.core_port.set_overloaded(!was_overloaded);
-  }
   return has_backlog;
 }
 
@@ -125,9 +116,10 @@ TimePoint GatewayThread::poll_and_flush() {
     connections_.core_port.take_drops([this](const CoreDrops& drops) { gateway_.count_core_drops(drops); });
   }
   if (should_end_terms_) gateway_.end_terms(now);
-  gateway_.add_busy_time(loop_.take_busy_time(now));
+  gateway_.record_iteration(loop_.take_busy_time(now), connections_.core_port.get_backlog_size(), now);
   const TimePoint deadline = gateway_.poll(now);
   streams_.flush();
+  if (gateway_.has_backlog()) loop_.report_backlog();
   has_progress_.store(true, std::memory_order_relaxed);
   if (std::optional<GatewayRoutes> routes = gateway_.take_route_change()) {
     const std::scoped_lock lock(mutex_);

@@ -69,7 +69,6 @@ class GatewayThread {
   TimePoint poll_time_;
   // When the core port was last empty, or no_deadline if the latest read has emptied it.
   TimePoint backlog_start_time_ = no_deadline;
-  size_t backlog_iteration_count_ = 0;
   bool is_shutting_down_ = false;
   TimePoint next_drop_count_time_ = distant_past;
   Notifier notifier_;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/overload_controller.h"
 #include "base/time.h"
 #include "gateway/forwarding/round_robin.h"
 #include "multilink/ip_packet.h"
@@ -21,12 +22,12 @@ class BundleQueue : public ScheduledQueue {
  public:
   using Packet = std::pmr::vector<uint8_t>;
 
-  // Returns a packet's weight in shares and limits. A small packet takes nearly as much CPU time as a large one.
-  static constexpr size_t get_cost(size_t packet_size) { return packet_size + 256; }
+  static constexpr size_t get_cost(size_t packet_size) { return OverloadController::get_packet_cost(packet_size); }
 
+  static constexpr size_t max_call_packet_size = 400;
   // A call has small packets or the code point EF.
   static bool is_call_packet(const FlowIdentity& flow, ByteView packet) {
-    return flow.is_expedited || packet.size() <= 400;
+    return flow.is_expedited || packet.size() <= max_call_packet_size;
   }
 
   BundleQueue(FencedBundle& bundle, std::pmr::memory_resource* memory)

@@ -12,6 +12,8 @@ constexpr Duration reclaim_period = 1500ms;
 constexpr Duration max_unleased_duration = timing::resume_limit + timing::stall_timeout;
 // Tells the owner that its data arrives, while its heartbeat waits behind that data.
 constexpr Duration max_answer_interval = 2 * trunk::heartbeat_interval;
+// Under a fair share, older packets have entered the ring before the limit. The calls behind them must not wait.
+constexpr Duration max_overload_delay = 80ms;
 constexpr size_t max_deferred_bytes = size_t{256} << 20;
 
 }  // namespace
@@ -82,6 +84,10 @@ bool Forwarder::handle_trunk_message(StreamId stream_id, SecureStream& stream, B
     dispatch_signal(trunk, *signal);
     return true;
   }
+  if (const auto report = trunk::parse_load_report(message)) {
+    apply_load_report(trunk, *report);
+    return true;
+  }
   prefetch_record_bundles(trunk, message);
   return dispatch_records(trunk, message) && deferred_bytes_ <= max_deferred_bytes;
 }
@@ -102,6 +108,11 @@ void Forwarder::find_bundles(std::span<const ByteView> packets) {
 
 void Forwarder::handle_core_packets(std::span<const ByteView> packets, ByteView next_bytes) {
   find_bundles(packets);
+  const bool is_stale =
+      is_limiting() && !packets.empty() && core_port_.find_arrival_time(0).value_or(now_) < now_ - max_overload_delay;
+  if (!is_stale) budget_.count_downstream_packets(packets.size());
+  if (!packets.empty())
+    core_arrival_time_ = std::min(core_arrival_time_, core_port_.find_arrival_time(0).value_or(no_deadline));
   const size_t prefetch_step = next_bytes.size() / std::max<size_t>(packets.size(), 1);
   for (size_t index = 0, offset = 0; index < packets.size(); ++index) {
     for (; offset < (index + 1) * prefetch_step; offset += cache_line_size) prefetch_line(&next_bytes[offset]);
@@ -120,7 +131,11 @@ void Forwarder::handle_core_packets(std::span<const ByteView> packets, ByteView 
       // The ledger does not get this change, so that a stopping holder can finish its writes.
       bundle->changes->get_witness_queue().mark_urgent(*bundle);
       shard.divert_packet(bundle->id, packet, core_port_.find_arrival_time(index).value_or(now_));
+    } else if (is_stale && packet.size() > BundleQueue::max_call_packet_size) [[unlikely]] {
+      ++counters_[GatewayCounter::core_port_dropped_packets];
+      bundle->count_queue_drops();
     } else {
+      overload_.count_downstream_packet(bundle->id, packet.size());
       forward_packet(shard, *bundle, packet);
     }
   }
@@ -184,7 +199,9 @@ void Forwarder::count_core_drops(const CoreDrops& drops) {
 TimePoint Forwarder::poll(TimePoint now) {
   now_ = now;
   path_failure_time_ = path_.has_failed() ? std::min(path_failure_time_, now) : no_deadline;
-  for (Shard& shard : shards_) poll_shard(shard);
+  for (Shard& shard : shards_) poll_lease(shard);
+  replay_deferred_messages();
+  for (Shard& shard : shards_) poll_attachments(shard);
   probe_added_prefixes();
   const TimePoint backlog_time = drain_backlogs();
   upstream_.write_batch();
@@ -192,16 +209,18 @@ TimePoint Forwarder::poll(TimePoint now) {
   upstream_.settle_entries();
   for (Shard& shard : shards_) accept_pending_claims(shard);
   const TimePoint hold_deadline = downstream_.expire_holds(now);
-  return std::min({backlog_time, probe_time, hold_deadline, flush_trunks()});
+  return std::min({has_backlog_ ? now + 1us : backlog_time, probe_time, hold_deadline, flush_trunks()});
 }
 
-void Forwarder::poll_shard(Shard& shard) {
+void Forwarder::poll_lease(Shard& shard) {
   shard.lease_loss_time = now_ < shard.lease_deadline ? no_deadline : std::min(shard.lease_loss_time, now_);
   if (shard.lease_loss_time <= now_ - max_unleased_duration || has_lost_core())
     detach_owners(shard, std::nullopt, trunk::SignalKind::close);
   if (const ShardId shard_id = shard.fence.get_shard_id(); upstream_.has_held_packets(shard_id) && can_write(shard))
     upstream_.release_held_packets(shard_id, get_write_deadline(shard));
-  handle_deferred_messages(shard);
+}
+
+void Forwarder::poll_attachments(Shard& shard) {
   if (now_ >= shard.suspension_deadline) {
     for (const GatewayTrunk* trunk : list_trunks_with_backlog(shard.fence.get_shard_id())) {
       shard.attachments.at(trunk->stream_id).state = AttachmentState::suspending;
@@ -232,6 +251,7 @@ TimePoint Forwarder::flush_trunks() {
   });
   for (auto& [stream_id, trunk] : trunks_) {
     trunk.window.record_sent(trunk.writer.get_flushed_bytes(), trunk.queue_count > 0, now_);
+    trunk.load_reporter.update_report({overload_.get_share().up_packet_rate, trunk.queued_cost}, trunk.stream, now_);
   }
   return deadline;
 }

@@ -12,6 +12,7 @@
 #include "gateway/forwarding/downstream_sender.h"
 #include "gateway/forwarding/packet_capture.h"
 #include "gateway/forwarding/upstream_writer.h"
+#include "gateway/forwarding/work_budget.h"
 #include "gateway/forwarding/write_bounds.h"
 
 namespace stackbond {
@@ -40,6 +41,10 @@ class Forwarder {
   // `prepare_claim` runs before each claim meets the fence, and may apply the bundle's ledger record.
   void set_claim_hook(std::function<void(ShardId, BundleId)> prepare_claim) {
     prepare_claim_ = std::move(prepare_claim);
+  }
+
+  void set_path_reader(std::function<StreamPathState(StreamId)> read_path_state) {
+    read_path_state_ = std::move(read_path_state);
   }
 
   // Starts to accept the shard's signals and claims. For a short time, a packet whose owner has not yet claimed its
@@ -86,6 +91,14 @@ class Forwarder {
   // Writes to the core and to the trunks. Call it after the functions above.
   TimePoint poll(TimePoint now);
 
+  // Returns whether the latest poll has left upstream packets that the next one can write.
+  [[nodiscard]] bool has_backlog() const { return has_backlog_; }
+  // Applies this thread's FairShare at the core port, and tells the owners.
+  void update_fair_share(Duration busy_time, size_t core_backlog_size, TimePoint now);
+  // Returns how many packets the next iteration may read from the core.
+  [[nodiscard]] size_t get_read_budget() const { return budget_.get_downstream_count(); }
+  [[nodiscard]] bool is_limiting() const { return overload_.is_limiting(); }
+
   PathMonitor& get_path_monitor() { return path_; }
   [[nodiscard]] TimePoint get_last_trunk_message_time() const { return last_trunk_message_time_; }
   [[nodiscard]] size_t get_trunk_count() const { return trunks_.size(); }
@@ -111,6 +124,7 @@ class Forwarder {
   struct DeferredMessage {
     GatewayTrunk* trunk = nullptr;
     Bytes message;
+    TimePoint arrival_time;
   };
 
   // A claim that has passed the fence, and waits until the previous term's upstream packets are settled.
@@ -129,6 +143,7 @@ class Forwarder {
     TimePoint suspension_deadline = no_deadline;
     // When a poll first found the lease expired, or no_deadline.
     TimePoint lease_loss_time = no_deadline;
+    // They wait for the lease, the path or the next poll's write budget, or behind such a message.
     std::deque<DeferredMessage> deferred_messages;
     // The `open` and `resume` signals that wait for the shard to open.
     std::map<StreamId, trunk::Signal> waiting_signals;
@@ -147,7 +162,8 @@ class Forwarder {
   void find_bundles(std::span<const ByteView> packets);
   void report_oversized_packet(ByteView packet);
   void forward_packet(Shard& shard, FencedBundle& bundle, ByteView packet);
-  void poll_shard(Shard& shard);
+  void poll_lease(Shard& shard);
+  void poll_attachments(Shard& shard);
   // Returns whether the thread serves no owner because of its path, so that the sites learn of the outage.
   [[nodiscard]] bool has_lost_core() const {
     return path_.has_failed() && path_failure_time_ <= now_ - timing::resume_limit;
@@ -160,8 +176,6 @@ class Forwarder {
   [[nodiscard]] bool can_handle_message(const Shard& shard, bool is_upstream) const;
   [[nodiscard]] bool can_write(const Shard& shard) const;
   [[nodiscard]] TimePoint get_write_deadline(const Shard& shard) const;
-  void defer_message(Shard& shard, GatewayTrunk& trunk, Bytes message);
-  void handle_deferred_messages(Shard& shard);
   bool dispatch_records(GatewayTrunk& trunk, ByteView message);
   void dispatch_record(GatewayTrunk& trunk, const trunk::Credit& credit);
   void dispatch_record(GatewayTrunk& trunk, const trunk::Claim& claim);
@@ -188,6 +202,18 @@ class Forwarder {
   void set_trunk(FencedBundle& bundle, GatewayTrunk& trunk);
   void end_term(FencedBundle& bundle);
 
+  // forwarder_overload.cpp
+  [[nodiscard]] bool has_earlier_message(const Shard& shard) const {
+    return !shard.deferred_messages.empty() && &shard != replayed_shard_;
+  }
+  [[nodiscard]] bool is_within_budget(const Shard& shard, bool is_upstream) const {
+    return can_handle_message(shard, is_upstream) && (!is_upstream || write_budget_ > 0);
+  }
+  [[nodiscard]] bool can_replay_message(const Shard& shard) const;
+  void defer_message(Shard& shard, GatewayTrunk& trunk, Bytes message);
+  void replay_deferred_messages();
+  void apply_load_report(GatewayTrunk& trunk, const trunk::LoadReport& report);
+
   // forwarder_backlog.cpp
   RecordBacklog& get_or_create_backlog(FencedBundle& bundle);
   void remove_backlog(FencedBundle& bundle);
@@ -212,6 +238,7 @@ class Forwarder {
   Counters<GatewayCounter>& counters_;
   PacketCapture& capture_;
   std::function<void(ShardId, BundleId)> prepare_claim_;
+  std::function<StreamPathState(StreamId)> read_path_state_ = [](StreamId) { return StreamPathState(); };
   // The time of the latest trunk message or poll.
   TimePoint now_ = distant_past;
   TimePoint last_trunk_message_time_ = distant_past;
@@ -228,6 +255,18 @@ class Forwarder {
   std::vector<Shard*> shards_by_id_;
   size_t deferred_bytes_ = 0;
   TokenBucket icmp_budget_{1ms, 100};
+  // The shard whose first deferred message is being handled.
+  const Shard* replayed_shard_ = nullptr;
+  WorkBudget budget_;
+  // The upstream packets that may be written until the end of the next poll.
+  size_t write_budget_ = budget_.get_upstream_count();
+  bool has_backlog_ = false;
+  // Of the oldest upstream packet that the latest poll has replayed.
+  Duration upstream_delay_{};
+  // Of the oldest packet from the core since update_fair_share().
+  TimePoint core_arrival_time_ = no_deadline;
+  OverloadController overload_{{.upstream_cost = WorkBudget::upstream_packet_cost}};
+  std::pair<uint32_t, Duration> thread_share_{0, CorePort::share_burst_duration};
   // In the order of their turns.
   QueueList<RecordBacklog> backlogs_;
   size_t backlog_count_ = 0;

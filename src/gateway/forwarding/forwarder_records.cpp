@@ -52,14 +52,16 @@ bool Forwarder::dispatch_records(GatewayTrunk& trunk, ByteView message) {
 }
 
 void Forwarder::dispatch_record(GatewayTrunk& trunk, const trunk::Credit& credit) {
-  trunk.window.record_handled(std::min(credit.handled_bytes, trunk.writer.get_flushed_bytes()), now_);
+  if (trunk.window.record_credit(
+          {std::min(credit.handled_bytes, trunk.writer.get_flushed_bytes()), credit.is_saturated}, now_))
+    trunk.window.finish_round(read_path_state_(trunk.stream_id), now_);
 }
 
 void Forwarder::dispatch_record(GatewayTrunk& trunk, const trunk::Claim& claim) {
   Shard& shard = get_shard(claim.shard_id);
   // The shard was closed after the owner had sent the claim.
   if (!shard.attachments.contains(trunk.stream_id)) return;
-  if (!shard.deferred_messages.empty() || !can_handle_message(shard, /*is_upstream=*/false)) {
+  if (has_earlier_message(shard) || !can_handle_message(shard, /*is_upstream=*/false)) {
     return defer_message(shard, trunk, trunk::OwnerRecords::encode_message(claim));
   }
   handle_claim(shard, trunk, claim);
@@ -78,14 +80,20 @@ void Forwarder::dispatch_record(GatewayTrunk& trunk, const Record& record) {
   }
   if (bundle == nullptr) return;
   Shard& shard = get_shard(*bundle);
-  if (!bundle->backlog && (!shard.deferred_messages.empty() || !can_handle_message(shard, is_upstream_packet<Record>)))
-      [[unlikely]] {
+  bool may_overtake = false;
+  // Such a packet follows no deferred one of its bundle, and may belong to a call.
+  if constexpr (is_upstream_packet<Record>)
+    may_overtake = record.sequence == bundle->expected_sequence &&
+                   record.packet.size() <= BundleQueue::max_call_packet_size && !bundle->backlog;
+  if ((has_earlier_message(shard) && !may_overtake) ||
+      (!bundle->backlog && !is_within_budget(shard, is_upstream_packet<Record>))) [[unlikely]] {
     return defer_message(shard, trunk, trunk::OwnerRecords::encode_message(record));
   }
   if (bundle->backlog || (is_upstream_packet<Record> && bundle->unsettled_count >= max_unsettled_count)) [[unlikely]] {
     get_or_create_backlog(*bundle).add_record(record);
     return trim_backlog(*bundle);
   }
+  if constexpr (is_upstream_packet<Record>) --write_budget_;
   bundle->mark_changed();
   handle_record(*bundle, record);
 }
@@ -120,26 +128,6 @@ bool Forwarder::can_write(const Shard& shard) const {
 TimePoint Forwarder::get_write_deadline(const Shard& shard) const {
   if (shard.lease_deadline == no_deadline) return no_deadline;
   return shard.lease_deadline - std::max<Duration>(path_.get_round_trip_time() - standby::core_port_delay, 0s);
-}
-
-void Forwarder::defer_message(Shard& shard, GatewayTrunk& trunk, Bytes message) {
-  deferred_bytes_ += message.size();
-  shard.deferred_messages.push_back({&trunk, std::move(message)});
-}
-
-// A message that must still wait returns to the queue, and with it every later one.
-void Forwarder::handle_deferred_messages(Shard& shard) {
-  if (shard.deferred_messages.empty()) return;
-  const uint8_t first_type = shard.deferred_messages.front().message[0];
-  if (!can_handle_message(shard, first_type == trunk::OwnerRecords::get_type<trunk::UpstreamPacket>())) return;
-  for (const auto& [trunk, message] : std::exchange(shard.deferred_messages, {})) {
-    deferred_bytes_ -= message.size();
-    if (const auto signal = trunk::parse_signal(message)) {
-      dispatch_signal(*trunk, *signal);
-    } else {
-      dispatch_records(*trunk, message);
-    }
-  }
 }
 
 void Forwarder::handle_claim(Shard& shard, GatewayTrunk& trunk, const trunk::Claim& claim) {
@@ -195,6 +183,7 @@ void Forwarder::set_trunk(FencedBundle& bundle, GatewayTrunk& trunk) {
   if (const auto entry = trunk.bundles.find(bundle.id); entry != trunk.bundles.end()) end_term(*entry->second);
   trunk.bundles.emplace(bundle.id, &bundle);
   bundle.trunk = &trunk;
+  if (trunk.down_packet_rate != 0) core_port_.set_owner_share(bundle.id, trunk.down_packet_rate);
   bundle.flood_limit.start_term(bundle.counters.get_term_counts().handed_count, now_);
 }
 
@@ -210,6 +199,7 @@ void Forwarder::end_term(FencedBundle& bundle) {
   if (bundle.trunk == nullptr) return;
   downstream_.leave_trunk(bundle);
   remove_backlog(bundle);
+  if (bundle.trunk->down_packet_rate != 0) core_port_.set_owner_share(bundle.id, 0);
   set_packet_rate_limit(bundle, CorePort::max_bundle_packet_rate);
   std::exchange(bundle.trunk, nullptr)->bundles.erase(bundle.id);
 }
@@ -232,6 +222,8 @@ bool Forwarder::accepts_routed_source(ByteView packet, const FencedBundle& bundl
 void Forwarder::handle_record(FencedBundle& bundle, const trunk::UpstreamPacket& packet) {
   if (packet.sequence != bundle.expected_sequence) return count_sequence_error(bundle);
   bundle.expected_sequence = packet.sequence + 1;
+  budget_.count_upstream_packet();
+  overload_.count_upstream_packet(bundle.id, packet.packet.size());
   capture_.record_packet(bundle.id, bundle.epoch, /*is_upstream=*/true, packet.packet);
   const SequenceRange range{packet.sequence, packet.sequence + 1};
   if (is_link_scope_packet(packet.packet)) [[unlikely]] {

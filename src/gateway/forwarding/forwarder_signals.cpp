@@ -17,7 +17,7 @@ void Forwarder::dispatch_signal(GatewayTrunk& trunk, const trunk::Signal& signal
     shard.waiting_signals[trunk.stream_id] = signal;
   } else if (is_start) {
     attach_owner(shard, trunk, signal);
-  } else if (!shard.deferred_messages.empty()) {
+  } else if (has_earlier_message(shard)) {
     defer_message(shard, trunk, trunk::encode_signal(signal));
   } else if (signal.kind == trunk::SignalKind::suspend) {
     attachment->second.state = AttachmentState::suspended;

@@ -49,6 +49,9 @@ struct GatewayTrunk {
   // What one round of the rotation has left to send, and when that round began.
   int64_t round_remaining_cost = 0;
   TimePoint round_start_time;
+  trunk::LoadReporter load_reporter;
+  // The owner's FairShare.
+  uint32_t down_packet_rate = 0;
   // The bundles whose current term is on this trunk.
   absl::flat_hash_map<BundleId, FencedBundle*> bundles;
   // The latest heartbeat from the owner, and the latest one to it.

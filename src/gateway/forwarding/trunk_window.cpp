@@ -10,6 +10,7 @@ constexpr int min_late_round_count = 4;
 constexpr double growth_headroom = 1.25;
 // A full window grows by this factor in a round in which the owner has emptied it, and shrinks by it otherwise.
 constexpr double fine_step = 1.06;
+constexpr double free_growth_factor = 1.5;
 
 }  // namespace
 
@@ -20,7 +21,8 @@ void TrunkWindow::record_sent(uint64_t sent_bytes, bool is_limited, TimePoint no
   }
 }
 
-void TrunkWindow::record_handled(uint64_t handled_bytes, TimePoint now) {
+bool TrunkWindow::record_credit(const trunk::Credit& credit, TimePoint now) {
+  const uint64_t handled_bytes = credit.handled_bytes;
   if (round_.start_time == no_deadline) round_ = {now, handled_bytes};
   handled_bytes_ = handled_bytes;
   for (; !transmissions_.empty() && transmissions_.front().end <= handled_bytes; transmissions_.pop_front()) {
@@ -28,18 +30,22 @@ void TrunkWindow::record_handled(uint64_t handled_bytes, TimePoint now) {
   }
   const Duration delay = transmissions_.empty() ? Duration::zero() : now - transmissions_.front().time;
   round_.standing_delay = std::min(round_.standing_delay, delay);
-  adjust_size(now);
+  round_.is_owner_saturated = round_.is_owner_saturated && credit.is_saturated;
+  return now - round_.start_time >= 2 * get_target();
 }
 
-void TrunkWindow::adjust_size(TimePoint now) {
-  const Duration target = min_round_trip_ + target_delay;
+void TrunkWindow::finish_round(const StreamPathState& path, TimePoint now) {
+  path_round_trip_ = path.round_trip;
+  const Duration target = get_target();
   const Duration duration = now - round_.start_time;
-  if (duration < 2 * target) return;
   auto size = static_cast<double>(size_);
   const double target_size =
       static_cast<double>(handled_bytes_ - round_.start_bytes) * to_seconds(target) / to_seconds(duration);
-  late_round_count_ = round_.standing_delay > target ? late_round_count_ + 1 : 0;
-  if (late_round_count_ >= min_late_round_count) {
+  const bool has_bottleneck = round_.is_owner_saturated || path.unsent_size > size_ / 4;
+  late_round_count_ = has_bottleneck && round_.standing_delay > target ? late_round_count_ + 1 : 0;
+  if (!has_bottleneck) {
+    if (round_.is_limited) size *= free_growth_factor;
+  } else if (late_round_count_ >= min_late_round_count) {
     size = std::clamp(target_size, size / 2, size);
   } else if (round_.is_limited) {
     // The delay shows a larger window only one round later, so the growth follows the owner's rate instead.

@@ -2,12 +2,15 @@
 
 #include <deque>
 
+#include "base/stream_path_state.h"
 #include "wire/trunk.h"
 
 namespace stackbond {
 
 // Limits the bytes that a gateway has sent on a trunk and the owner has not handled yet. They wait in kernel buffers,
-// where a call cannot overtake a download, so the limit is what the owner handles in about `target_delay`.
+// where a call cannot overtake a download. While the owner or TCP is the bottleneck, the limit is therefore what the
+// owner handles in about `target_delay`. Otherwise it grows until it limits nothing, whatever delays the credits: the
+// path's round trip, a retransmission, or the gateway's own iterations.
 class TrunkWindow {
  public:
   // Beyond the fabric's round trip. It covers the batching delays of both ends.
@@ -22,7 +25,9 @@ class TrunkWindow {
   [[nodiscard]] bool has_reserve(uint64_t written_bytes) const { return written_bytes - handled_bytes_ < 2 * size_; }
   // `is_limited` means that more packets wait for the window.
   void record_sent(uint64_t sent_bytes, bool is_limited, TimePoint now);
-  void record_handled(uint64_t handled_bytes, TimePoint now);
+  // Returns whether the caller must call finish_round().
+  [[nodiscard]] bool record_credit(const trunk::Credit& credit, TimePoint now);
+  void finish_round(const StreamPathState& path, TimePoint now);
 
   // Returns when the oldest bytes were sent that the owner is not known to have, or no_deadline.
   [[nodiscard]] TimePoint get_unhandled_time() const {
@@ -44,15 +49,18 @@ class TrunkWindow {
     // The age of the oldest unhandled byte at its lowest. A stall raises single samples, and only a queue all of them.
     Duration standing_delay = Duration::max();
     bool is_limited = false;
+    bool is_owner_saturated = true;
   };
 
-  void adjust_size(TimePoint now);
+  [[nodiscard]] Duration get_target() const { return std::max(min_round_trip_, path_round_trip_) + target_delay; }
 
   size_t size_ = initial_size;
   size_t recent_size_ = initial_size;
   uint64_t handled_bytes_ = 0;
   std::deque<Transmission> transmissions_;
   Duration min_round_trip_ = 1s;
+  // As of the latest round. It follows a route that has become longer.
+  Duration path_round_trip_{};
   Round round_;
   // The rounds in a row whose standing delay was above the target.
   int late_round_count_ = 0;

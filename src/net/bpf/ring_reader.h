@@ -50,6 +50,10 @@ class RingReader {
     return position_ < end_position_;
   }
 
+  [[nodiscard]] size_t get_backlog_size() const {
+    return get_position(producer_pages_).load(std::memory_order_relaxed) - position_;
+  }
+
   void release_batch() { get_position(consumer_page_).store(position_); }
   // Keeps the batch's last bytes until the next release, so the ring stays readable. The kernel then raises no
   // interrupt for the next record, which would cost as much as several packets.

@@ -142,7 +142,7 @@ void WorkerThread::run(uint16_t worker_index) {
 
 TimePoint WorkerThread::poll_and_flush() {
   const TimePoint now = read_monotonic_clock();
-  worker_.add_busy_time(loop_.take_busy_time(now));
+  worker_.record_iteration(loop_.take_busy_time(now), now);
   const TimePoint deadline = worker_.poll(now);
   trunks_.flush();
   tunnel_endpoint_.flush(now);

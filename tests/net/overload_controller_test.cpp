@@ -1,0 +1,143 @@
+#include "base/overload_controller.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "base/random.h"
+
+namespace stackbond {
+namespace {
+
+// A thread with one FIFO queue, in steps of 1 ms. Bundle N offers packets in proportion to 1 / (N + 4), and follows the
+// share after `feedback_delay`.
+class OverloadedThread {
+ public:
+  static constexpr int packets_per_step = 100;
+  static constexpr uint32_t bundle_count = 200;
+
+  struct Result {
+    // Of the capacity.
+    double goodput = 0;
+    // The share of the packets that have waited for over 80 ms.
+    double late_share = 0;
+    double loss_ratio = 0;
+    // Of the lightest fifth of the bundles.
+    double light_loss_ratio = 0;
+  };
+
+  OverloadedThread(bool is_upstream, Duration feedback_delay)
+      : is_upstream_(is_upstream), shares_(1 + feedback_delay / 1ms) {}
+
+  // `load` is a multiple of the capacity.
+  Result run_for(Duration duration, double load, bool is_stalled = false) {
+    counts_ = {};
+    for (int step = 0; step < duration / 1ms; ++step) {
+      now_ += 1ms;
+      offer_packets(load);
+      if (!is_stalled) handle_packets();
+    }
+    return {counts_.handled / (packets_per_step * static_cast<double>(duration / 1ms)), counts_.late / counts_.handled,
+            counts_.dropped / counts_.offered, counts_.light_dropped / counts_.light_offered};
+  }
+
+  [[nodiscard]] bool is_limiting() const { return controller_.is_limiting(); }
+
+ private:
+  struct Counts {
+    double offered = 0;
+    double dropped = 0;
+    double light_offered = 0;
+    double light_dropped = 0;
+    double handled = 0;
+    double late = 0;
+  };
+
+  void offer_packets(double load) {
+    // The sum of the bundles' weights.
+    constexpr double total_weight = 4.06;
+    const uint32_t packet_rate = is_upstream_ ? shares_.front().up_packet_rate : shares_.front().down_packet_rate;
+    for (uint32_t id = 0; id < bundle_count; ++id) {
+      const double light_weight = id >= bundle_count * 4 / 5 ? 1 : 0;
+      credits_[id] = packet_rate == 0 ? 1 : std::min(credits_[id] + packet_rate / 1000.0, 1 + packet_rate / 50.0);
+      const double random_part = static_cast<double>(random_.generate_uint64() % 1000) / 1000;
+      for (auto count = static_cast<int>(load * packets_per_step / total_weight / (id + 4) + random_part); count > 0;
+           --count) {
+        counts_.offered += 1;
+        counts_.light_offered += light_weight;
+        if (packet_rate == 0 || credits_[id] >= 1) {
+          credits_[id] -= 1;
+          queue_.emplace_back(BundleId{id}, now_);
+        } else {
+          counts_.dropped += 1;
+          counts_.light_dropped += light_weight;
+        }
+      }
+    }
+  }
+
+  void handle_packets() {
+    const Duration delay = queue_.empty() ? 0ms : now_ - queue_.front().second;
+    int count = 0;
+    for (; count < packets_per_step && !queue_.empty(); ++count, queue_.pop_front()) {
+      const auto [id, arrival_time] = queue_.front();
+      is_upstream_ ? controller_.count_upstream_packet(id, 1000) : controller_.count_downstream_packet(id, 1000);
+      counts_.handled += 1;
+      counts_.late += now_ - arrival_time > 80ms ? 1 : 0;
+    }
+    controller_.add_busy_time(Duration(1ms) * count / packets_per_step +
+                              (now_ - std::exchange(poll_time_, now_) - 1ms));
+    controller_.update_share({is_upstream_ ? 0ms : delay, is_upstream_ ? delay : 0ms, queue_.size()}, now_);
+    shares_.pop_front();
+    shares_.push_back(controller_.get_share());
+  }
+
+  bool is_upstream_;
+  OverloadController controller_{{}};
+  std::deque<FairShare> shares_;
+  std::deque<std::pair<BundleId, TimePoint>> queue_;
+  std::array<double, bundle_count> credits_{};
+  Counts counts_;
+  SeededRandom random_{1};
+  TimePoint now_{1s};
+  TimePoint poll_time_{1s};
+};
+
+// The load, and whether it is upstream.
+class OverloadControllerTest : public testing::TestWithParam<std::tuple<double, bool>> {
+ protected:
+  const double load_ = std::get<0>(GetParam());
+  OverloadedThread thread_{std::get<1>(GetParam()), std::get<1>(GetParam()) ? 50ms : 0ms};
+};
+
+TEST_P(OverloadControllerTest, OnlyTheExcessIsLostAndTheLimitEndsWithTheOverload) {
+  thread_.run_for(1s, 0.5);
+  EXPECT_GT(thread_.run_for(1s, load_).goodput, 0.85);
+  const OverloadedThread::Result result = thread_.run_for(5s, load_);
+  EXPECT_GT(result.goodput, 0.98);
+  EXPECT_EQ(result.late_share, 0);
+  // Above that load, every bundle exceeds its fair share.
+  EXPECT_LT(load_ <= 2 ? result.light_loss_ratio : 0, 0.01);
+  thread_.run_for(2s, 0.7);
+  EXPECT_FALSE(thread_.is_limiting());
+}
+
+TEST_P(OverloadControllerTest, BacklogOfAStallCausesNoLimit) {
+  for (const Duration duration : {20ms, 50ms, 300ms, 2000ms}) {
+    thread_.run_for(duration, 0.7, /*is_stalled=*/true);
+    EXPECT_EQ(thread_.run_for(3 * duration + 100ms, 0.7).loss_ratio, 0) << duration.count();
+  }
+}
+
+TEST_P(OverloadControllerTest, FrequentStallsOfAThreadThatKeepsUpCauseNoLimit) {
+  SeededRandom random(static_cast<uint64_t>(10 * load_));
+  for (int count = 0; count < 500; ++count) {
+    thread_.run_for(1ms * (1 + random.generate_uint64() % 80), 0.3, /*is_stalled=*/true);
+    ASSERT_EQ(thread_.run_for(1ms * (1 + random.generate_uint64() % 80), 0.3).loss_ratio, 0) << count;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, OverloadControllerTest, testing::Combine(testing::Values(1.1, 2, 4), testing::Bool()));
+
+}  // namespace
+}  // namespace stackbond
