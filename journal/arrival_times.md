@@ -29,6 +29,8 @@ have seen. Beyond it, the flow keeps the order in which the core delivered it.
 ## Wrong guesses
 
 - *Every probe's round trip bounds the core's delay.* A new holder writes its first probes in the middle of a round, and they had the round's time. The bound was 21 ms, and a packet was dropped as doubtful.
+- *The poll that reads a probe is exact enough.* After a pause, the bound stayed at 30 ms for 2 s and added to the skew. `short_holder_pause_reorders_downstream` then reordered packets that were 50 ms apart, on a
+  busy machine. Probes now have the kernel's time too.
 - *Only the queue's first packet can have been overtaken.* A packet from a slow link has a late upper bound, and is released behind later ones. The stored plan `route_returns_over_slow_link` found that.
 - *Two seeds with counters of 0 were a fault of the counters.* The simulator read them once, within a handover. But the handovers were one: a holder whose routes were 1.6 s late gave its
   shard back after 0.8 s, and took it again 3 s later, for ever. A hold-down alone only slows that, so the next tenure also waits as long. My first version applied the wait to the thread's

@@ -94,6 +94,18 @@ TEST(FlowSequencerTest, LaterPacketOfThePreviousSourceIsATailUnlessTheFlowStaysT
   EXPECT_THAT(harness.accepted[2], ElementsAre(1, 2, 3));
 }
 
+TEST(FlowSequencerTest, MeasuredDelayOfTheCoreDoesNotAddToTheSkew) {
+  SequencerHarness harness;
+  const SourceId peer = harness.sequencer.add_source(sequencer_start + 1s);
+  const Bytes bytes = make_ip_packet(IpAddress::from_ipv4(1), IpAddress::from_ipv4(1));
+  harness.sequencer.add_packet(SourceId::core_port,
+                               {BundleId{3}, bytes, sequencer_start + 20ms, sequencer_start + 50ms});
+  harness.add_packet(peer, 1, 1, sequencer_start, /*hop_count=*/1);
+  harness.advance_to(sequencer_start + 100ms, {peer});
+  EXPECT_THAT(harness.accepted[1], ElementsAre(3));
+  EXPECT_THAT(harness.dropped, ElementsAre(1));
+}
+
 TEST(FlowSequencerTest, PacketFromASlowLinkDoesNotPassThoseOfAnUnknownFlow) {
   SequencerHarness harness;
   const SourceId peer = harness.sequencer.add_source(distant_past);

@@ -117,7 +117,7 @@ void Forwarder::handle_core_packets(std::span<const ByteView> packets, ByteView 
   for (size_t index = 0, offset = 0; index < packets.size(); ++index) {
     for (; offset < (index + 1) * prefetch_step; offset += cache_line_size) prefetch_line(&next_bytes[offset]);
     const ByteView packet = packets[index];
-    if (path_.handle_packet(packet)) continue;
+    if (path_.handle_packet(packet, index)) continue;
     ++counters_[GatewayCounter::core_packets_received];
     FencedBundle* const bundle = packet_bundles_[index];
     if (bundle == nullptr) {

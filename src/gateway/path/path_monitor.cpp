@@ -59,13 +59,14 @@ void PathMonitor::set_shard(ShardId shard_id, const std::vector<PoolBlock>& bloc
   if (shard.set_probing(blocks, probing)) has_shard_change_ = true;
 }
 
-bool PathMonitor::handle_packet(ByteView packet) {
+bool PathMonitor::handle_packet(ByteView packet, size_t packet_index) {
   const std::optional<PathProbe> probe = parse_path_probe(packet);
   if (!probe) return false;
   const auto shard_id = static_cast<ShardId>(probe->shard_id);
   const ProbeLabel label = ProbeLabel::decode(probe->number);
   if (probe->token == writer_.get_token()) {
     record_return(shard_id, label, /*is_forwarded=*/false);
+    measure_round_trip(label, packet_index);
     return true;
   }
   // Where some flows are dead, the arrival of a probe says nothing about the packets.
@@ -74,6 +75,14 @@ bool PathMonitor::handle_packet(ByteView packet) {
     foreign_probes_.push_back({shard_id, probe->token, probe->number});
   }
   return true;
+}
+
+// The arrival time excludes a stall of this thread. Other probes can be written later in their round.
+void PathMonitor::measure_round_trip(const ProbeLabel& label, size_t packet_index) {
+  const uint64_t age = label.get_age(rounds_.get_round());
+  if (!(label.is_primary || label.kind == ProbeKind::link) || age > ProbeRounds::max_age) return;
+  if (const std::optional<TimePoint> time = core_port_.find_arrival_time(packet_index))
+    max_round_trip_times_[0] = std::max(max_round_trip_times_[0], *time - rounds_.get_send_time(age));
 }
 
 void PathMonitor::handle_forwarded_probe(const ForeignProbe& probe) {
@@ -100,9 +109,6 @@ void PathMonitor::record_return(ShardId shard_id, const ProbeLabel& label, bool 
     entry->second.record_return(label, age, is_forwarded);
   if (!is_forwarded) {
     returned_round_ = std::max(returned_round_, rounds_.get_round() - age);
-    // The others can be written later in their round.
-    if (label.is_primary || label.kind == ProbeKind::link)
-      oldest_returned_send_time_ = std::min(oldest_returned_send_time_, rounds_.get_send_time(age));
     path.record_return(label, age);
   }
   if (!(label.is_primary || is_forwarded) || !label.is_ipv4) return;
@@ -113,8 +119,6 @@ void PathMonitor::record_return(ShardId shard_id, const ProbeLabel& label, bool 
 TimePoint PathMonitor::poll(TimePoint now) {
   if (std::exchange(has_any_router_return_, false)) any_router_return_time_ = now;
   if (std::exchange(has_default_router_return_, false)) last_return_time_ = now;
-  if (const TimePoint send_time = std::exchange(oldest_returned_send_time_, no_deadline); send_time != no_deadline)
-    max_round_trip_times_[0] = std::max(max_round_trip_times_[0], now - send_time);
   const bool is_round_due = now >= next_round_time_;
   const bool has_shard_change = std::exchange(has_shard_change_, false);
   if (is_round_due) {

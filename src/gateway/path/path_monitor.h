@@ -20,8 +20,8 @@ class PathMonitor {
 
   // Call it for each shard of the thread, in any role, before each poll().
   void set_shard(ShardId shard_id, const std::vector<PoolBlock>& blocks, ShardProbing probing);
-  // Returns false if `packet` is no probe.
-  bool handle_packet(ByteView packet);
+  // Returns false if `packet` is no probe. `packet_index` is that of CorePort::find_arrival_time().
+  bool handle_packet(ByteView packet, size_t packet_index = 0);
   // Pass each to the gateway to which this one forwards the shard's packets, if there is one.
   std::vector<ForeignProbe> take_foreign_probes() { return std::exchange(foreign_probes_, {}); }
   void handle_forwarded_probe(const ForeignProbe& probe);
@@ -79,6 +79,7 @@ class PathMonitor {
 
  private:
   void record_return(ShardId shard_id, const ProbeLabel& label, bool is_forwarded);
+  void measure_round_trip(const ProbeLabel& label, size_t packet_index);
   void start_round(TimePoint now);
   void select_primary_targets();
   [[nodiscard]] std::optional<IpAddress> select_idle_source(const RouterPath& path);
@@ -105,7 +106,6 @@ class PathMonitor {
   // Of the current period and of the previous one.
   std::array<Duration, 2> max_round_trip_times_{};
   // What has happened since the latest poll.
-  TimePoint oldest_returned_send_time_ = no_deadline;
   bool has_shard_change_ = false;
   bool has_new_return_ = false;
   bool has_any_router_return_ = false;

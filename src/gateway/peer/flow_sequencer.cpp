@@ -81,6 +81,7 @@ void FlowSequencer::pass_packet(Flow& flow, const TimedPacket& packet, bool pass
   flow.passed_earliest_time =
       std::max(flow.passed_earliest_time, is_order_unknown ? packet.latest_time : packet.earliest_time);
   flow.passed_latest_time = std::max(flow.passed_latest_time, packet.latest_time);
+  if (packet.hop_count == 0) flow.passed_arrival_time = std::max(flow.passed_arrival_time, packet.latest_time);
   output_.accept_packet(packet);
 }
 

@@ -59,7 +59,9 @@ class FlowSequencer {
 
   struct Flow {
     [[nodiscard]] bool has_overtaken(const TimedPacket& packet) const {
-      return passed_earliest_time > packet.estimate_arrival_time() + (was_idle ? 0s : max_path_skew);
+      const TimePoint time = packet.estimate_arrival_time();
+      return passed_earliest_time > time + (was_idle ? 0s : max_path_skew) ||
+             passed_arrival_time > time + max_path_skew;
     }
 
     // It is `none` until a packet has shown where the core sends the flow.
@@ -67,6 +69,8 @@ class FlowSequencer {
     // The highest earliest_time and the highest latest_time of the packets that have passed.
     TimePoint passed_earliest_time = distant_past;
     TimePoint passed_latest_time = distant_past;
+    // The latest arrival at the core port among them, which is exact.
+    TimePoint passed_arrival_time = distant_past;
     // The list of its packets in `queue_`, and their lowest latest_time.
     uint64_t first_index = no_index;
     uint64_t last_index = no_index;

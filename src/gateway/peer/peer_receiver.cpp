@@ -93,7 +93,10 @@ void PeerReceiver::handle_record(Peer& peer, const peer::ForwardedPacket& record
       .latest_time = TimePoint(Duration(record.latest_time) + max_offset),
       .is_stale = record.is_stale || max_offset - peer.min_clock_offset > 2 * FlowSequencer::max_path_skew,
       .hop_count = record.hop_count};
-  if (packet.estimate_arrival_time() < std::max(peer.min_packet_time, context_.now - FlowSequencer::max_packet_age))
+  // A new connection's first marker can be late, which makes its packets seem later than they are.
+  const TimePoint min_arrival_time = TimePoint(Duration(record.latest_time) + peer.min_clock_offset);
+  const TimePoint time = packet.estimate_arrival_time();
+  if (std::min(time, min_arrival_time) < peer.min_packet_time || time < context_.now - FlowSequencer::max_packet_age)
     return output_.drop_packet(packet);
   sequencer_.add_packet(peer.source, packet);
 }
