@@ -33,4 +33,6 @@ Its rate, 8 moves per second and server, refills half of a group with 40,000 sit
 |---|---|
 | One of 6 servers, one of 3 gateways, or both stall half of the time; 600 sites at a tenth of the traffic (simulated, one run each) | From 10 s after the first stall, the calls' p99 delay is 4.5 to 5.4 ms. No packet is lost, and each bundle moves at most once. |
 | `SlowHostTest`: stalls of 20% (simulated, 3 seeds) | The server and the gateway are empty within 10 s. If all servers stall, nothing moves. |
+| The same at full traffic (real processes on 3 CPUs of a busy machine, one run each) | The p99 delays are 22, 13 and 89 ms, and no packet is lost. |
+| 8 of 24 servers return, 1,200 sites (simulated, one run) | After 20 s the servers own 46 to 56 bundles, with 411 moves. |
 | `RefillTest`: two of four servers return, 200 sites (simulated) | Each is within 20% of the mean after 20 s, with one move for each bundle that it has got. |

@@ -80,6 +80,8 @@ void add_late_drains(RandomStream& random, SimulationPlan& plan) {
 
 // The flows move between a router that uses the successor and one that still uses the previous holder.
 void add_returning_flows(RandomStream& random, SimulationPlan& plan) {
+  // A pause shortens the time for which a flow uses a route.
+  if (!plan.extra_core_delays.empty()) plan.scenario.traffic.rate_mbps = {};
   Duration duration = long_route_duration;
   const auto draw_route_duration = [&] {
     const Duration minimum = duration >= long_route_duration ? shortest_route_duration : short_route_duration;

@@ -89,7 +89,7 @@ TEST(FlowSequencerTest, LaterPacketOfThePreviousSourceIsATailUnlessTheFlowStaysT
   harness.add_packet(SourceId::core_port, 1, 4, sequencer_start + 15ms);
   harness.add_packet(SourceId::core_port, 2, 2, sequencer_start + 5ms);
   harness.add_packet(peer, 2, 3, sequencer_start + 10ms);
-  harness.advance_to(sequencer_start + 50ms, {peer});
+  harness.advance_to(sequencer_start + 100ms, {peer});
   EXPECT_THAT(harness.accepted[1], ElementsAre(1, 2, 3, 4));
   EXPECT_THAT(harness.accepted[2], ElementsAre(1, 2, 3));
 }
@@ -104,6 +104,19 @@ TEST(FlowSequencerTest, MeasuredDelayOfTheCoreDoesNotAddToTheSkew) {
   harness.advance_to(sequencer_start + 100ms, {peer});
   EXPECT_THAT(harness.accepted[1], ElementsAre(3));
   EXPECT_THAT(harness.dropped, ElementsAre(1));
+}
+
+// The forwarder delivers late, and the flow's return cannot be told from a tail within the first 30 ms.
+TEST(FlowSequencerTest, FlowThatGoesOnAtItsSourceHasOvertakenTheForwardedPackets) {
+  SequencerHarness harness;
+  const SourceId peer = harness.sequencer.add_source(sequencer_start + 1s);
+  harness.add_packet(SourceId::core_port, 1, 3, sequencer_start + 29ms);
+  harness.add_packet(peer, 1, 1, sequencer_start);
+  harness.add_packet(peer, 1, 2, sequencer_start + 28500us);
+  harness.add_packet(SourceId::core_port, 1, 4, sequencer_start + 35ms);
+  harness.advance_to(sequencer_start + 100ms, {peer});
+  EXPECT_THAT(harness.accepted[1], ElementsAre(3, 4));
+  EXPECT_THAT(harness.dropped, ElementsAre(1, 2));
 }
 
 TEST(FlowSequencerTest, PacketFromASlowLinkDoesNotPassThoseOfAnUnknownFlow) {

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration flow_idle_timeout = FlowSequencer::max_packet_age;
 // The last packet of a busy flow can seem this much older than its first one from another source.
 constexpr Duration min_idle_duration = 3 * FlowSequencer::max_path_skew;
+// No tail outlasts max_path_skew, so a packet in the rest of this time shows a return even if the times are inexact.
+constexpr Duration return_window = 2 * FlowSequencer::max_path_skew;
 
 }  // namespace
 
@@ -108,7 +110,9 @@ bool FlowSequencer::resolve_first_packet(TimePoint now) {
     return true;
   }
   const bool has_other_source = sources_.size() > 1 || node.source != SourceId::core_port;
-  if (has_other_source && find_input_watermark() <= packet.latest_time + max_path_skew) return false;
+  const bool may_have_tail = flow.is_blocked || flow.passed_latest_time > packet.earliest_time;
+  const Duration delay = may_have_tail ? return_window : max_path_skew;
+  if (has_other_source && find_input_watermark() <= packet.latest_time + delay) return false;
   switch_source(flow);
   return true;
 }
@@ -131,14 +135,14 @@ void FlowSequencer::switch_source(Flow& flow) {
     TimePoint last_own_time = flow.passed_earliest_time;
     TimePoint last_other_time = distant_past;
     visit_list(flow, [&](SourceId source, const TimedPacket& packet, uint64_t /*index*/) {
-      if (packet.earliest_time > window_end) return;
+      if (packet.earliest_time > (source == flow.source ? oldest_time + return_window : window_end)) return;
       if (source == flow.source) {
         last_own_time = std::max(last_own_time, packet.earliest_time);
       } else {
         last_other_time = std::max(last_other_time, packet.latest_time);
       }
     });
-    if (last_own_time > last_other_time) {
+    if (last_own_time > std::min(last_other_time, window_end)) {
       overtaken_time = flow.passed_latest_time;
     } else if (!flow.was_idle) {
       release_packets(flow, window_end, distant_past);
