@@ -25,6 +25,9 @@ downloads. Even a recognized call waited for the gaps of a low-orbit link, becau
 | p99 of a game's round trip, with gaps of 100 ms | 605 ms | 102, 103 ms |
 | Late packets of a game on two lossy channels | 3.3% | 0.3, 0.3% |
 
+`bench/matrix.py --cases call --seed 4242 --set-count 5 --duration-s 15` met the late frames in 18 of 20 real cases, and the p99 in 17. All misses were on one set of
+214 Mbit/s while three labs shared the CPUs. Alone, that set met both in all four cases. With the agent of 0.3.0, the first two rows had 0% and 27 ms.
+
 The three rules below were built together. Each case depends mainly on one: the first on the classifier, the next two on the numbered
 channel, and the last on duplication. They were not switched off one by one.
 
