@@ -58,8 +58,8 @@ TEST_P(LinkOutageTest, RouterThatStaysOffEndsItsOutageAfterTheHoldTime) {
     node->core_port.sessionless_router_index = GetParam();
     node->core_port.failed_router_indexes = {GetParam()};
   }
-  group.run_for(20s);
-  expect_outage(start_time, 9s, 11s);
+  group.run_for(245s);
+  expect_outage(start_time, 240s, 241s);
   EXPECT_FALSE(group.read_shard().outages(0).is_open());
 }
 

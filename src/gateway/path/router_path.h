@@ -60,8 +60,8 @@ class RouterPath {
   [[nodiscard]] uint64_t get_lost_count() const { return lost_count_; }
 
  private:
-  // If only the link has failed, the router has withdrawn every route of a dead gateway after the default hold time.
-  static constexpr int max_off_round_count = count_rounds(10s);
+  // If only the link has failed, the router has withdrawn every route of a dead gateway after the longest hold time.
+  static constexpr int max_off_round_count = count_rounds(240s);
 
   [[nodiscard]] bool is_link_down() const { return link_.has_ever_returned() && link_.has_failed(); }
   [[nodiscard]] bool prefers_link() const;
