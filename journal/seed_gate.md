@@ -56,3 +56,14 @@ The checker is too strict in 761001570. Counts cannot tell packets apart, so aft
 
 All of these, and those of the tables above, were traced later: [term_starts.md](term_starts.md), [counts_across_restarts.md](counts_across_restarts.md), and in `bugs/counters/` the
 late row, the stopping holder and the checker's excuses. 840000847 and 840001683 no longer failed at 9247cb1a, and two new seeds showed their kind.
+
+## 36,500 new seeds after those fixes
+
+Simulated, in batches on seven successive builds up to the new placement, because the machine was busy. They start at 1101000001, 1102000001, 1111000001 and so on.
+
+| Plans | Seeds | Late | Counter | `early_skip` | `missing_profile` |
+|---|---|---|---|---|---|
+| `faults` | 17,500 | 74 | 0 | 1: 1131001088, since fixed | 11, since fixed |
+| `core` | 19,000 | 35 | 2: the hidden dead bucket | 1: 1102003983, since fixed | 14, since fixed |
+
+The last 9,500 had only late seeds. 1,000 `zones` seeds had 12 late ones and nothing else. All ran before the excuse for hidden packets was narrowed. 50,000 of each kind remain to be run.

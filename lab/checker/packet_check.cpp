@@ -10,6 +10,11 @@ namespace {
 constexpr Duration min_skip_delay = 800ms;
 // How long a loss may take to appear in the gateway's counters.
 constexpr Duration counter_delay = 2s;
+// In an owner's queue, and until the next checkpoint.
+constexpr Duration max_queue_age = 3500ms;
+// The samples cover the age of a replica. A delivery before the first sample of an interval excuses nothing.
+constexpr Duration delivery_sample_interval = 50ms;
+constexpr size_t max_delivery_sample_count = 16;
 
 uint64_t compute_excess(uint64_t value, uint64_t limit) { return value > limit ? value - limit : 0; }
 
@@ -239,7 +244,13 @@ std::optional<MissingPacket> DownstreamCheck::handle_delivery(const PacketDelive
                                                               const CheckContext& context) {
   const std::optional<MissingPacket> packet = matcher_.match_delivery(event, context);
   advance_sequence({event.sequence, event.sequence + 1}, context);
-  if (packet && event.packet.id >= latest_delivery_.id) latest_delivery_ = {event.packet.id, packet->offer_time};
+  if (!packet || event.packet.id < latest_delivery_.id) return packet;
+  latest_delivery_ = {event.packet.id, packet->offer_time};
+  if (packet->offer_time >= next_sample_time_) {
+    next_sample_time_ = packet->offer_time + delivery_sample_interval;
+    if (sampled_deliveries_.size() == max_delivery_sample_count) sampled_deliveries_.erase(sampled_deliveries_.begin());
+    sampled_deliveries_.push_back(latest_delivery_);
+  }
   return packet;
 }
 
@@ -271,8 +282,13 @@ void DownstreamCheck::handle_event(const TermStarted& event, const CheckContext&
                              to_underlying(event.term.epoch), event.term.claim_index, to_underlying(term_.epoch),
                              term_.claim_index);
   }
+  if (event.term.epoch != term_.epoch && !sampled_deliveries_.empty()) {
+    sampled_deliveries_.push_back(latest_delivery_);
+    epoch_ends_.push_back({context.time, owner_, std::exchange(sampled_deliveries_, {})});
+    next_sample_time_ = {};
+  }
   term_ = event.term;
-  if (matcher_.get_delivered_count() > 0) term_ends_.push_back(latest_delivery_);
+  owner_ = event.owner;
   next_sequence_ = 0;
 }
 
@@ -309,23 +325,24 @@ void DownstreamCheck::advance_sequence(SequenceRange range, const CheckContext& 
 uint64_t DownstreamCheck::count_hidden_packets(const LossExcuses& excuses) {
   uint64_t hidden_count = 0;
   for (const Interval& interval : excuses.get_failover_intervals()) {
-    const auto end = std::find_if(term_ends_.rbegin(), term_ends_.rend(), [&](const LatestDelivery& delivery) {
-      return interval.contains(delivery.offer_time);
+    const auto end = std::ranges::find_if(epoch_ends_, [&](const EpochEnd& other) {
+      const Duration time = other.deliveries.back().offer_time;
+      return interval.contains(time) && excuses.has_server_fault(other.owner, {time, other.time});
     });
-    if (end == term_ends_.rend()) continue;
+    if (end == epoch_ends_.end()) continue;
+    const uint32_t first_id =
+        std::ranges::lower_bound(end->deliveries, interval.begin, {}, &LatestDelivery::offer_time)->id;
+    const uint32_t last_id = end->deliveries.back().id;
+    uint64_t delivered_count = last_id - first_id + 1;
     uint64_t queued_count = 0;
-    uint32_t last_queued_id = 0;
-    uint64_t later_missing_count = 0;
     for (const auto& [id, packet] : matcher_.get_missing().list_packets()) {
-      if (packet.offer_time >= interval.begin) {
-        later_missing_count += id < end->id ? 1 : 0;
-      } else {
-        last_queued_id = std::max(last_queued_id, id);
-        queued_count += excuses.is_listed(packet.offer_time) && !excuses.covers_packet(packet) ? 1 : 0;
-      }
+      delivered_count -= id > first_id && id < last_id ? 1 : 0;
+      const Interval wait{packet.offer_time, interval.begin};
+      if (wait.get_length() > 0s && wait.get_length() <= max_queue_age && excuses.is_listed(wait) &&
+          !excuses.covers_packet(packet))
+        ++queued_count;
     }
-    hidden_count =
-        std::max(hidden_count, std::min(queued_count, compute_excess(end->id, last_queued_id + later_missing_count)));
+    hidden_count = std::max(hidden_count, std::min(queued_count, delivered_count));
   }
   return hidden_count;
 }

@@ -143,6 +143,14 @@ class DownstreamCheck {
     Duration offer_time{};
   };
 
+  struct EpochEnd {
+    // The start of the next epoch's first term.
+    Duration time{};
+    ServerId owner{};
+    // Samples, and the last delivery.
+    std::vector<LatestDelivery> deliveries;
+  };
+
   void advance_sequence(SequenceRange range, const CheckContext& context);
   uint64_t count_hidden_packets(const LossExcuses& excuses);
 
@@ -152,8 +160,11 @@ class DownstreamCheck {
   uint64_t skipped_count_ = 0;
   // Every later sequence number was assigned after its offer.
   LatestDelivery latest_delivery_;
-  // Its value at the end of each term.
-  std::vector<LatestDelivery> term_ends_;
+  // Its recent values in this epoch.
+  Duration next_sample_time_{};
+  std::vector<LatestDelivery> sampled_deliveries_;
+  ServerId owner_{};
+  std::vector<EpochEnd> epoch_ends_;
 };
 
 struct CounterAllowance {

@@ -209,7 +209,8 @@ const Fault* find_single_gateway_fault(const DeploymentHistory& history, ShardId
 
 LossExcuses::LossExcuses(const DeploymentHistory& history, ShardId shard, std::span<const Interval> uncounted_intervals,
                          const Scenario& scenario)
-    : listed_outages_(list_outages(history, shard)),
+    : server_impairments_(history.server_impairments),
+      listed_outages_(list_outages(history, shard)),
       failover_intervals_(intersect_intervals(uncounted_intervals, listed_outages_)) {
   for (const auto& [gateway, fault] : history.gateway_faults) gateways_.try_emplace(gateway);
   for (const auto& [record, interval] : list_periods(history, shard)) {

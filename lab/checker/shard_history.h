@@ -41,7 +41,17 @@ class LossExcuses {
               const Scenario& scenario);
 
   [[nodiscard]] bool covers_packet(const MissingPacket& packet) const;
-  [[nodiscard]] bool is_listed(Duration time) const { return contains_time(listed_outages_, time); }
+  // Returns whether one outage contains both ends of `interval`.
+  [[nodiscard]] bool is_listed(Interval interval) const {
+    return std::ranges::any_of(listed_outages_, [&](const Interval& outage) {
+      return outage.contains(interval.begin) && outage.contains(interval.end);
+    });
+  }
+  [[nodiscard]] bool has_server_fault(ServerId server, Interval interval) const {
+    return std::ranges::any_of(server_impairments_, [&](const auto& entry) {
+      return entry.first == server && entry.second.overlaps(interval);
+    });
+  }
   // Returns the listed parts of `uncounted_intervals`.
   [[nodiscard]] std::span<const Interval> get_failover_intervals() const { return failover_intervals_; }
 
@@ -53,6 +63,7 @@ class LossExcuses {
     std::vector<Interval> link_failures;
   };
 
+  std::vector<std::pair<ServerId, Interval>> server_impairments_;
   std::vector<Interval> listed_outages_;
   std::vector<Interval> failover_intervals_;
   std::map<GatewayId, GatewayIntervals> gateways_;

@@ -144,12 +144,15 @@ TEST_F(GatewayCheck, ExcusesOneQueuedPacketForEachUncopiedDeliveryInAnExtendedOu
   offer_packet(Direction::down, 2, /*flow=*/1);
   deliver_downstream(2, 0);
   events_.push_back({11s, 0, TermStarted{{Epoch{2}}, ServerId{2}}});
-  events_.push_back({10s, 0, ServerImpaired{14s, ServerId{1}}});
+  events_.push_back({10s, 0, ServerImpaired{14s, ServerId{3}}});
   fail_gateway();
   move_shard(StateSource::replica);
   list_outage(9500ms);
   EXPECT_EQ(check_events({.delivered_count = 1, .lost_count = 1, .failover_count = 1}), one_uncounted);
   list_outage(6s);
+  // The failed server is not the owner.
+  EXPECT_EQ(check_events({.delivered_count = 1, .lost_count = 1, .failover_count = 1}), one_uncounted);
+  events_.push_back({10s, 0, ServerImpaired{14s, ServerId{1}}});
   EXPECT_EQ(check_events({.delivered_count = 1, .lost_count = 1, .failover_count = 1}), Violations{});
   EXPECT_EQ(check_events({.delivered_count = 1, .failover_count = 1}), one_uncounted);
 }

@@ -5,7 +5,7 @@ that cannot keep its counts, and a loss of power before the next owner has the s
 
 **Too narrow: a queue behind a failed owner and holder** (seeds 761001570 and 901002196). The holder's last packets are in no copy, which is a stated boundary, and the checker excused those of them that were missing. But the fair queue lets such a packet
 overtake an older one and reach the site. Survivors have only counts, so "the new packet arrived and the old one was lost" gives them the same input as "the old one arrived and there was no new one". The product already starts the listed outage 4 s earlier
-for this. The checker now excuses one older missing packet in that outage for each such delivery. Counting the whole queue as `unconfirmed` would be the alternative, and counts delivered packets twice.
+for this. The checker now excuses one older missing packet in that outage for each such delivery. A review found my first version wider than this proof, so it also asks for a fault of that owner, a new epoch, one outage that covers both packets, and an offer within the uncopied interval. Counting the whole queue as `unconfirmed` would be the alternative, and counts delivered packets twice.
 
 **Too narrow: a link failure within a short pause** (seed 901015960). The holder [cannot tell](link_failure_in_pause_lists_no_outage.md) it from the pause alone, and reports every such pause in `unobserved_ms`. The checker did not read that field. It now excuses the packets that
 never reached the interface, if the sum has risen by the length of the pause.
