@@ -1,6 +1,6 @@
 #include "net/datagram_stream.h"
 
-#include <netinet/tcp.h>
+#include <linux/tcp.h>
 
 #include <cerrno>
 
