@@ -40,3 +40,8 @@ Simulated, `simulate-random --plans zones --seed 1`:
 | Before the new lease | 1,000 | 55 |
 | The new lease | 600 | 11 |
 | And this placement, without the second finding | 600 | 6 |
+| With it | 300 | 1 |
+
+The last run also had other changes to the group. On that code, 13 of 3,000 seeds of `faults` were late (16 before the new lease), and 2 of 500 of
+`core`. The goal of 1 in 1,000 is not met. The late `zones` seeds have two or three faults together. In seed 108 the larger side's only gateway has no
+trunks: a side counts as having a gateway if one reaches its witnesses.
