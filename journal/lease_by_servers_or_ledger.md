@@ -53,10 +53,14 @@ An evicted server cannot tell a partition from the crash of all members. It asks
 - **"A holder without lease and ledger should hand over at once."** `gateway_takeover.md` has the same guess. When the whole ledger failed,
   the holder noticed first (seed 843). It now waits until the standby would have noticed too.
 - **"The first change of the voters can drop the witnesses."** That commit may wait for the ledger, and meanwhile both sets must grant. It only adds the ledger.
+- **"Any working member should answer a challenge."** With two of six servers paused, a tie left a third of them as the members. They could end no lease, and kept the
+  other four out (`zones` seed 310000087). So few answer only while they reach every shard, which cut that stall from 8.1 s to 3.9 s. The model lacks this case, because it has no paused servers.
 
 ## Results
 
 Spin searches 2.3 million states of `shard_lease.pml` and finds each of its 11 planted defects; `shard_sides.pml` has 82,000 states and 7.
+
+With 1,200 sites on 24 servers, simulated, the longest stall is 1.4 s after the loss of two gateways and a server, and 2.6 s after that of half of the group.
 
 | Real processes on a busy machine, one run each | Before | Now |
 |---|---|---|

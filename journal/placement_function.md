@@ -43,5 +43,6 @@ Simulated, `simulate-random --plans zones --seed 1`:
 | With it | 300 | 1 |
 
 The last run also had other changes to the group. On that code, 13 of 3,000 seeds of `faults` were late (16 before the new lease), and 2 of 500 of
-`core`. The goal of 1 in 1,000 is not met. The late `zones` seeds have two or three faults together. In seed 108 the larger side's only gateway has no
+`core`. The goal of 1 in 1,000 is not met. New `zones` seeds from 310000001 were worse than the first: 27 of 1,500 were late, one had uncounted loss (310001323, not traced), and none broke ownership or order.
+Of nine late ones that were read, most leave no side with over a third of the servers. They usually have two or three faults together. In seed 108 the larger side's only gateway has no
 trunks: a side counts as having a gateway if one reaches its witnesses.

@@ -28,6 +28,9 @@ Owner and holder now fail together with their zone, so such bundles lose their u
 | It is cut off, and keeps its link to the core | 1.0 s |
 | Only the backbone fails | 2.1 s |
 
+Simulated, with three zones 30 ms apart and 0.1% loss, 1,200 sites and 110 Mbit/s: none of 4,800 joins is refused. The IP bytes between the zones are 27% of
+the delivered ones, against a goal of 20%. Heartbeats and acknowledgements probably weigh more at that low load; the full load was not run.
+
 ## Not built: one key for each orphan
 
 An owner's commit writes the bundle's record and a notice. The notice is how a standby knows every epoch that the holder may have admitted,

@@ -24,13 +24,14 @@ SideArbiter::SideArbiter(ControlContext& context, const Directory& directory, co
   });
 }
 
-void SideArbiter::poll(bool is_healthy) {
+void SideArbiter::poll(bool is_healthy, bool reaches_every_shard) {
   if (is_committing_ || !is_healthy || !context_.has_quorum()) return;
   if (revision_ == 0) {
     if (!is_separated() || context_.now < change_time_ + challenge_interval) return;
     change_time_ = context_.now;
     commit_challenge(std::to_string(to_underlying(context_.self_id)));
-  } else if (membership_.is_established() && context_.reaches_gateway && answered_revision_ != revision_) {
+  } else if (membership_.is_established() && context_.reaches_gateway && answered_revision_ != revision_ &&
+             (reaches_every_shard || are_over_a_third_members())) {
     answered_revision_ = revision_;
     commit_challenge(std::nullopt);
   }
@@ -46,6 +47,13 @@ bool SideArbiter::is_separated() const {
   return self != nullptr && !self->is_active() && !self->record.has_left() &&
          self->control_address == control_address_ && !membership_.is_member() &&
          !failure_detector_.reaches_half_of_members();
+}
+
+// Fewer members cannot end a lease, so they must not keep out the servers that could.
+bool SideArbiter::are_over_a_third_members() const {
+  const size_t registered_count = std::ranges::count_if(
+      directory_.get_members(), [](const auto& entry) { return !entry.second.record.has_left(); });
+  return 3 * directory_.get_active_ids().size() > registered_count;
 }
 
 void SideArbiter::commit_challenge(std::optional<std::string> value) {

@@ -14,11 +14,12 @@ class SideArbiter {
               const FailureDetector& failure_detector, const SocketAddress& control_address);
 
   // The polls of the FailureDetector are frequent enough for it.
-  void poll(bool is_healthy);
+  void poll(bool is_healthy, bool reaches_every_shard);
   [[nodiscard]] bool permits_registration() const;
 
  private:
   [[nodiscard]] bool is_separated() const;
+  [[nodiscard]] bool are_over_a_third_members() const;
   void commit_challenge(std::optional<std::string> value);
 
   ControlContext& context_;

@@ -121,7 +121,8 @@ class ControlPlane::Impl {
     context_.reaches_gateway = reaches_gateway();
     const bool has_directory_change = directory_.take_change();
     if (has_directory_change) failure_detector_.handle_directory_change();
-    arbiter_.poll(health_.is_healthy(now));
+    arbiter_.poll(health_.is_healthy(now),
+                  health_.get_reachable_shards().size() >= directory_.get_shard_addresses().size());
     TimePoint deadline = membership_.poll(health_.is_healthy(now) && arbiter_.permits_registration());
     if (has_directory_change) handle_directory_change();
     deadline = std::min({deadline, failure_detector_.poll(), ownership_.poll(), queries_.get_acceptor().poll(now)});

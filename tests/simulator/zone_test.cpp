@@ -98,5 +98,19 @@ TEST(SideArbiterTest, EvictedSideServesWhenTheOtherOneFails) {
   run_and_expect_pass(plan);
 }
 
+// Two of the four members that are left win the split, and cannot end a lease of six witnesses.
+TEST(SideArbiterTest, ThirdOfTheServersLetsTheOthersReturn) {
+  for (const size_t first_index : {0, 2}) {
+    SimulationPlan plan = make_test_plan(6, 8, 14s);
+    plan.scenario.servers.gateway_count = 6;
+    plan.scenario.servers.shard_count = 8;
+    plan.scenario.traffic.interactive_interval = 100ms;
+    for (const size_t index : {4, 5})
+      plan.disturbances.push_back({DisturbanceKind::process_kill, 1s, 2500ms, get_server_host(index)});
+    separate_hosts(plan, 3s, 20s, [&](FabricHost host) { return host.index / 2 == first_index / 2; });
+    EXPECT_LT(Simulation(plan).finish()["longest_stall_ms"], 5000) << first_index;
+  }
+}
+
 }  // namespace
 }  // namespace stackbond::lab
