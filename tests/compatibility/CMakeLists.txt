@@ -1,4 +1,4 @@
-stackbond_add_tests(compatibility stackbond_wire)
+stackbond_add_tests(compatibility stackbond_gateway)
 
 # Each directory holds the files of one release. The packages come from tests/installation.
 file(GLOB fixture_files CONFIGURE_DEPENDS */expected.json)
