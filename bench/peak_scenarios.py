@@ -44,7 +44,7 @@ def make_channel_fault(kind: str, at_s: float, duration_s: float, group: str, pe
 def make_zone_scenario(fault: Table) -> PeakScenario:
     """Half of the hosts fail. The load is a tenth of the peak, because the others could not carry all of it."""
     return PeakScenario("owner_crash", 15, [fault | {"zone": 0, "at_s": 8}], servers={"max_bundles": 3600},
-                        traffic={"down_mbps": 5550, "up_mbps": 450}, cpu_count=72,
+                        traffic={"down_mbps": 5550, "up_mbps": 450}, cpu_count=120,
                         zones={"count": 2, "round_trip_ms": 30, "loss_percent": 0.1})
 
 

@@ -1,0 +1,43 @@
+# The whole peak through faults
+
+All figures are from real processes in [dilated time](time_dilation.md), with 40,000 sites, 24 servers, plain IP and an MTU of 1,500, on
+AMD EPYC virtual machines of family 25. `bench/scale_runs CASE --output-directory DIR` repeats a case of `bench/peak_scenarios.py`. The
+cases shorten the reference scenarios, and dial all sites within 5 s.
+
+## On 6 CPUs of a busy machine
+
+One run each, with the daemons of commit a97a3ae0, built with -O3 and without link-time optimization.
+
+| Case | Factor | Result |
+|---|---|---|
+| `peak_all_faults`: an owner's crash, a gateway's crash, 2,700 stalled channels, and 30,000 sites that redial in 10 s | 32 | No violation. 99.25% arrived downstream and 99.92% upstream. Orphans stalled for at most 778 ms, the gateway's sites for 828 ms, and joins took at most 895 ms. |
+| 120 Gbit/s on 22 servers with 5 workers, and 6 gateways with 10 threads | 56 | 120.1 Gbit/s arrived. Workers needed 0.73 CPUs at the median and 0.86 at most, and gateway threads 1.14 and 1.57. **One `silent_refusal`.** |
+
+That violation is open. The site was accepted as its owner crashed, and the packets offered from then on did not arrive. No loss shows
+after the warm-up, so the site was probably offered nothing later. The checker extends such a silence to the end of the session,
+whether or not packets are still offered. If that is the cause, the silence should end at the last offer.
+
+**The limit of 0.8 CPUs per thread at 120 Gbit/s is missed.** Every worker has a trunk to every gateway thread, so each added thread raises the
+cost of all threads of the other role. Gateways took 0.59 CPUs per Gbit/s with 6,600 trunks, against about 0.43 with 1,728 at 60 Gbit/s. Cells, or one trunk
+per pair of hosts, should come before more threads.
+
+## A zone's crash with 40,000 sites: no valid run
+
+`zone_crash` ran once, with a factor of 10 on 6 CPUs, before shard placement knew zones. The generator fell 650 ms behind, so the run is invalid
+and its times mean little; the case now asks for more CPUs. All 19,971 orphans resumed. The checker also found 42,438 packets of
+`uncounted_loss` downstream. A late generator can cause that, but so can the loss of a holder together with its standby. Repeat it first.
+
+## What the new counters and routes cost
+
+Release 0.3.0 (eae0d1e) against 9247cb1a, which has the accounts, two BPF atomics per packet and the arrival times, and none of the
+[lab's corrections](lab_baseline.md). They alternated on an idle machine with 32 CPUs, with a review's `run_peak.py --dilation 6 --threads 13`.
+All runs delivered everything without a violation.
+
+| Commit | Gbit per CPU-second | CPU-seconds in 4 s: servers | Gateways | Gateways' interrupts |
+|---|---|---|---|---|
+| eae0d1e | 0.771, 0.698, 0.664 | 157, 168, 178 | 95, 100, 107 | 60, 63, 66 |
+| 9247cb1a | 0.704, 0.683, 0.678 | 169, 167, 177 | 104, 104, 112 | 64, 63, 66 |
+
+The medians differ by 2%, within the noise; the machine slowed by 14% during the series. Relative to the generator's unchanged cost, the gateways'
+processes take 2 to 6% more, and servers and interrupts the same. So the atomics have no measurable cost. The busiest thread needed 0.9 to 1.0 CPUs with
+both commits, so two workers per server are too few for this CPU.
