@@ -68,6 +68,6 @@ PEAK_SCENARIOS = {
     # Two servers crash before the measurement starts.
     "double_peak": PeakScenario(
         "busy_hour", 11, [OWNER_CRASH | {"at_s": 5}] * 2, warmup_s=8,
-        servers={"workers": 7, "gateways": 16, "gateway_threads": 8, "shards": 256},
-        traffic={"down_mbps": 111000, "up_mbps": 9000}, cpu_count=448),
+        servers={"workers": 5, "gateway_threads": 10},
+        traffic={"down_mbps": 111000, "up_mbps": 9000}, cpu_count=384),
 }

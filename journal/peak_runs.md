@@ -4,6 +4,27 @@ All figures are from real processes in [dilated time](time_dilation.md), with 40
 AMD EPYC virtual machines of family 25. `bench/scale_runs CASE --output-directory DIR` repeats a case of `bench/peak_scenarios.py`. The
 cases shorten the reference scenarios, and dial all sites within 5 s.
 
+## On an idle machine with 32 CPUs
+
+With `make build` and a factor of 6. No run had a violation, apart from `epoch_order`, which plain IP leaves unjudged.
+
+| Case | Commit | Result |
+|---|---|---|
+| `peak` | a97a3ae0, the baseline | 0.773, 0.666 and 0.741 Gbit per CPU-second. The hypervisor withheld 152 CPU-seconds from the second run. |
+| `peak` | 77338fbc | 0.735, with 59.8 Gbit/s and everything delivered. Calls had a delay of 9 ms at the median and 17 ms at the 99th percentile. |
+| `peak_all_faults` | 77338fbc | 99.23% arrived downstream and 99.93% upstream. 1,672 orphans stalled for 438 ms at the median and 755 ms at most, and the crashed gateway's 6,564 sites for 647 and 799 ms. Joins took at most 905 ms. |
+| 120 Gbit/s with 7 workers, and 16 gateways with 8 threads | 77338fbc | No result: with a factor of 14 it exceeded the 450 s that it was given. |
+
+In `peak`, the CPUs of a packet thread were:
+
+| Threads | Median | 90th percentile | Busiest | Mean: user, kernel, run queue |
+|---|---|---|---|---|
+| 48 workers | 0.83 | 0.88 | 0.93 | 0.44, 0.38, 0.17 |
+| 36 of gateways | 0.74 | 0.83 | 0.85 | 0.27, 0.45, 0.10 |
+
+The gateways' receive interrupts took 13 CPUs more, and etcd 0.6. On this CPU the sizes of docs/sizing.md exceed the limit of 0.8, so
+`bench/scale_runs` reports a miss. The lab's corrections show as 49 to 53 CPU-seconds of interrupts against 63 on a similar machine, below.
+
 ## On 6 CPUs of a busy machine
 
 One run each, with the daemons of commit a97a3ae0, built with -O3 and without link-time optimization.
