@@ -150,9 +150,18 @@ TEST_F(StallCheck, ExcusesALedgerOutageOnlyForASiteThatNeedsANewOwner) {
   stall_flow(10s, 14s);
   events_.push_back({11s, 0, ResumptionRefused{RefusalReason::no_quorum}});
   add_fault("server_pause", 6.5, 0.1, "servers = [0]");
-  add_fault("server_crash", 9, 6, "servers = [1, 2]");
+  add_fault("ledger_stop", 9, 6);
   EXPECT_EQ(count_violations(), 1);
   add_fault("server_pause", 10, 0.5, "servers = [0]");
+  EXPECT_EQ(count_violations(), 0);
+}
+
+TEST_F(StallCheck, ExcusesALedgerOutageOnlyWithUnderTwoThirdsOfTheServers) {
+  stall_flow(10s, 14s);
+  add_fault("ledger_stop", 9, 6);
+  add_fault("server_crash", 9, 6, "servers = [1]");
+  EXPECT_EQ(count_violations(), 1);
+  add_fault("server_crash", 9, 6, "servers = [2]");
   EXPECT_EQ(count_violations(), 0);
 }
 
