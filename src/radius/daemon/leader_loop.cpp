@@ -6,9 +6,9 @@
 
 #include "crypto/keys.h"
 #include "net/event_loop.h"
-#include "provisioning/radius_records.h"
 #include "radius/daemon/datagram_socket.h"
 #include "radius/leader.h"
+#include "radius/usage_failures.h"
 
 namespace stackbond::radius {
 namespace {
@@ -90,29 +90,24 @@ class UsageReader {
   UsageMap read_totals(LedgerClient& ledger, const BundleRecords& records, const std::set<BundleId>& periodic_ids) {
     constexpr Duration max_group_age = 1s;
     const TimePoint now = read_monotonic_clock();
-    if (now - group_time_ > max_group_age) {
+    if (group_time_ < now - max_group_age) {
       group_ = GroupRecords(ledger);
       group_time_ = now;
     }
     std::vector<std::string> errors;
     UsageMap totals = query_usage(ledger, instance_.query_options, group_, records, errors, periodic_ids).totals;
-    if (!errors.empty()) {
-      error_time_ = now;
-      instance_.status.set_problem("usage", "RADIUS accounting is delayed: " + errors.front());
-    }
+    // The records may name a shard's previous holder.
+    if (!errors.empty()) group_time_ = distant_past;
+    failures_.record_query(records, totals, errors);
+    instance_.status.set_problem("usage", failures_.describe_problem());
     return totals;
-  }
-
-  // Each failed query is repeated sooner than this ends its problem. It may run during read_totals().
-  void expire_problem(TimePoint now) {
-    if (now - error_time_.load() > 3 * status_interval) instance_.status.set_problem("usage", "");
   }
 
  private:
   Instance& instance_;
   GroupRecords group_;
   TimePoint group_time_ = distant_past;
-  std::atomic<TimePoint> error_time_ = distant_past;
+  UsageFailures failures_;
 };
 
 }  // namespace
@@ -143,7 +138,6 @@ void run_leader(Instance& instance, const LeaderLease& lease, Connection& connec
   accounting_transport.set_pool(leader.get_accounting_pool());
   while (!stop_token.stop_requested()) {
     const TimePoint now = read_monotonic_clock();
-    usage_reader.expire_problem(now);
     loop.run_once(leader.poll({now, instance.clock.get_time(now)}));
   }
 }
