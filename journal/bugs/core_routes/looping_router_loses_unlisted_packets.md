@@ -1,0 +1,14 @@
+# A router that loops packets returns the probes (open)
+
+**Symptom.** BIRD on a router restarts, and the Internet stops using that router 0.2 s later. Downstream packets were lost until 0.23 s, and the listed outages ended
+at 0.12 and 0.16 s: 45 packets of two sites were in no counter (real processes).
+
+**Cause.** The generated discard routes are BIRD's, so they end with it. The router then sends the pools' packets to its provider, whose hash
+returns some flows to it and gives the others to the second router. A silent series of probes tries other flows until one returns. That is the
+case of a dead member of a link aggregate, but the link probes are not affected, and the fault is shorter than the sweep's detection.
+
+**Not built.** A low hop limit for the probes would fail where the routers reach each other through further hops. An outage that stays open while the router
+has no BGP session would miss the case in which the probes' first flow takes the detour. Discard routes in the router's kernel remove the loop, but
+`init` writes no file of routes for a router.
+
+**Test.** `looping_router_loses_unlisted_packets.py`. Its `--control` adds such routes.
