@@ -46,4 +46,5 @@ average of 50 to 80, so the times are only upper bounds. Each restored ledger ha
 | 1,000,000, 1 | 153, 89 and 118 s, 148 MiB | 198 s and 1,249 MiB without a survey | The backup never ends |
 
 The backup's memory is a few copies of one usage file. etcd's restored database had 376 MiB at 400,000 subscribers, as much as
-without any usage. A survey of 1,000,000 was not run. Each of its pages walks all of a process's bundles, so its time is quadratic.
+without any usage. A survey of 1,000,000 was not run. At first each page of 250 identifiers walked all of a process's bundles, so its time was quadratic.
+A page now looks its identifiers up, and walks the bundles only if it is empty, to find the end of that gap.

@@ -1,6 +1,7 @@
 #include "gateway/gateway_query.h"
 
 #include "gateway/counters/fence_report.h"
+#include "ledger/record_page.h"
 
 namespace stackbond {
 namespace {
@@ -32,11 +33,20 @@ void extend_status(const ShardContext& context, const std::map<ShardId, Shard>& 
   (*status.mutable_counters())["streams_rejected"] += context.acceptor.get_rejected_count();
 }
 
-void extend_records(const Shard& shard, const management::RecordRequest& request, management::RecordPage& page) {
-  const int first_index = page.records_size();
-  export_fence_records(shard.get_fence(), request, page);
-  for (int index = first_index; index < page.records_size(); ++index)
-    shard.export_routed_prefixes(*page.mutable_records(index));
+void extend_records(const std::map<ShardId, Shard>& shards, const management::RecordRequest& request,
+                    management::RecordPage& page) {
+  for (const auto& [shard_id, shard] : shards) {
+    if (!shard.has_current_fence()) continue;
+    const int first_index = page.records_size();
+    export_fence_records(shard.get_fence(), request, page);
+    for (int index = first_index; index < page.records_size(); ++index)
+      shard.export_routed_prefixes(*page.mutable_records(index));
+  }
+  RecordPageWriter writer(request, page);
+  for (const auto& [shard_id, shard] : shards) {
+    if (!shard.has_current_fence() || !writer.may_skip_ids()) continue;
+    for (const FencedBundle& bundle : shard.get_fence().get_bundles()) writer.visit_bundle(bundle.id);
+  }
 }
 
 void extend_counters(Shard& shard, TimePoint now, GatewayQuery& query) {
@@ -101,13 +111,13 @@ std::optional<GatewayQuery> parse_gateway_query(StreamId stream_id, ByteView mes
 void extend_query_response(ShardContext& context, std::map<ShardId, Shard>& shards, GatewayQuery& query) {
   if (!query.request) return context.capture.handle_stream_closed(query.stream_id);
   const management::Request& request = *query.request;
-  if (request.has_record_request())
+  if (request.has_record_request()) {
     context.directory.get_settings().export_settings(*query.response.mutable_record_page());
+    extend_records(shards, request.record_request(), *query.response.mutable_record_page());
+  }
   extend_status(context, shards, *query.response.mutable_gateway());
   for (auto& [shard_id, shard] : shards) {
     EpochFence& fence = shard.get_fence();
-    if (request.has_record_request() && shard.has_current_fence())
-      extend_records(shard, request.record_request(), *query.response.mutable_record_page());
     if (!shard.is_serving()) continue;
     for (const management::Fence& entry : request.fences())
       fence.apply_fence(BundleId{entry.bundle_id()}, Epoch{entry.epoch()}, {entry.ipv4_address(), entry.ipv6_prefix()});

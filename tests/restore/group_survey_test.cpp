@@ -62,6 +62,31 @@ TEST(GroupSurveyTest, ReadsEveryPageOfEveryProcessThatAServerKnows) {
               testing::AllOf(testing::SizeIs(5), testing::Each(testing::Pair(testing::_, testing::SizeIs(2)))));
 }
 
+TEST(GroupSurveyTest, WalksAllBundlesOnlyOnceForEachGapInTheIdentifiers) {
+  std::set<BundleId> ids{BundleId{UINT32_MAX - 250}, BundleId{UINT32_MAX}};
+  for (uint32_t index = 1; index < 3000; index += 7) ids.insert({BundleId{index}, BundleId{2'000'000 + index}});
+  int walk_count = 0;
+  SurveyOptions options{.extra_addresses = {*SocketAddress::parse("10.0.0.1:4701")}};
+  options.connect = [&](const SocketAddress& /*address*/) {
+    return [&](const management::Request& request) {
+      management::Response response;
+      RecordPageWriter writer(request.record_request(), *response.mutable_record_page());
+      writer.visit_page_ids([&](BundleId id) {
+        if (ids.contains(id)) writer.add_record(id, {}, 1);
+        return ids.contains(id);
+      });
+      if (!writer.may_skip_ids()) return response;
+      ++walk_count;
+      for (const BundleId id : ids) writer.visit_bundle(id);
+      return response;
+    };
+  };
+  CopySet copies;
+  survey_group(options, copies);
+  EXPECT_EQ(copies.bundles.size(), ids.size());
+  EXPECT_EQ(walk_count, 2);
+}
+
 TEST(GroupSurveyTest, RefusesForASilentServerThatMayHaveReturnedSinceTheBackup) {
   const KeyValue evicted = make_member_entry(3, /*is_evicted=*/true);
   const std::vector<GroupCopy> backup = make_backup_copies(evicted).groups;

@@ -48,8 +48,10 @@ ledger::Account export_account(const FencedBundle& bundle) {
 void export_fence_records(const EpochFence& fence, const management::RecordRequest& request,
                           management::RecordPage& page) {
   RecordPageWriter writer(request, page);
-  for (const FencedBundle& bundle : fence.get_bundles()) {
-    if (!writer.visit_bundle(bundle.id)) continue;
+  writer.visit_page_ids([&](BundleId bundle_id) {
+    const FencedBundle* const found = fence.find_bundle(bundle_id);
+    if (found == nullptr) return false;
+    const FencedBundle& bundle = *found;
     ledger::BundleRecord record;
     record.set_epoch(to_underlying(bundle.epoch));
     record.set_ipv4_address(bundle.addresses.ipv4_address);
@@ -57,7 +59,8 @@ void export_fence_records(const EpochFence& fence, const management::RecordReque
     management::CachedRecord& entry = writer.add_record(bundle.id, record, 0);
     entry.set_shard_id(to_underlying(fence.get_shard_id()));
     if (!bundle.counters.get_account().is_empty()) entry.set_account(export_account(bundle).SerializeAsString());
-  }
+    return true;
+  });
 }
 
 void add_bundle_counters(const EpochFence& fence, const AccountReader& reader, BundleId bundle_id, TimePoint now,
