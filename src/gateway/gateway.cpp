@@ -3,7 +3,6 @@
 #include <set>
 
 #include "gateway/counters/address_archive.h"
-#include "gateway/counters/fence_report.h"
 #include "gateway/gateway_query.h"
 #include "ledger/fenced_records.h"
 #include "ledger/slow_host_guard.h"
@@ -143,14 +142,12 @@ class Gateway::Impl {
     }
   }
 
-  [[nodiscard]] FinalAccounts export_accounts() const {
+  FinalAccounts export_accounts() {
     FinalAccounts accounts;
     for (const auto& [shard_id, shard] : shards_) {
-      if (!shard.has_current_fence()) continue;
-      for (const FencedBundle& bundle : shard.get_fence().get_bundles()) {
-        if (bundle.counters.get_account().is_empty()) continue;
-        *accounts[{shard_id, to_underlying(bundle.id) / account_chunk_size}].add_accounts() = export_account(bundle);
-      }
+      if (!shard.has_current_fence() && shard.get_served_tenure() == Incarnation{}) continue;
+      context_.forwarder.close_shard(shard_id);
+      add_final_accounts(shard.get_fence(), shard.get_served_tenure(), accounts);
     }
     return accounts;
   }
@@ -368,7 +365,7 @@ std::optional<GatewayRoutes> Gateway::take_route_change() { return impl_->take_r
 
 void Gateway::end_terms(TimePoint now) { impl_->end_terms(now); }
 
-FinalAccounts Gateway::export_accounts() const { return impl_->export_accounts(); }
+FinalAccounts Gateway::export_accounts() { return impl_->export_accounts(); }
 
 std::string_view Gateway::get_role_name(ShardId shard_id) const { return impl_->get_role_name(shard_id); }
 

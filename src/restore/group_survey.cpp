@@ -124,10 +124,13 @@ class Survey {
     }
     for (const management::ShardStatus& status : gateway.shards()) {
       ledger::ShardRecord& shard = state_.shards[static_cast<ShardId>(status.shard_id())];
+      // A holder that is cut off has not seen its replacement.
+      if (status.takeover_number() < shard.takeover_number()) continue;
       shard.set_holder_id(gateway.gateway_id());
+      shard.set_restored_tenure(status.has_lease() ? status.tenure() : 0);
       const auto thread = threads.find(status.shard_id() % std::max<uint32_t>(threads.size(), 1));
       shard.set_trunk_address(thread != threads.end() ? thread->second : address.to_string());
-      shard.set_takeover_number(std::max(shard.takeover_number(), status.takeover_number()));
+      shard.set_takeover_number(status.takeover_number());
       shard.set_is_takeover_allowed(status.is_takeover_allowed());
       *shard.mutable_witness_ids() = status.witness_ids();
       shard.set_lease_fallback(static_cast<ledger::LeaseFallback>(status.lease_fallback()));

@@ -88,6 +88,7 @@ void write_shards(const std::vector<GroupCopy>& copies, const GroupState& state,
   for (auto [shard_id, shard] : state.shards) {
     const std::string key = make_shard_key(shard_id);
     std::pair<uint64_t, Revision> latest_version{0, -1};
+    uint64_t latest_tenure = 0;
     for (const GroupCopy& copy : copies) {
       const auto entry = copy.entries.find(key);
       if (entry == copy.entries.end()) continue;
@@ -96,8 +97,11 @@ void write_shards(const std::vector<GroupCopy>& copies, const GroupState& state,
       shard.set_unobserved_ms(std::max(shard.unobserved_ms(), stored.unobserved_ms()));
       if (std::pair(copy.generation, entry->second.revision) <= latest_version) continue;
       latest_version = {copy.generation, entry->second.revision};
+      latest_tenure = stored.tenure();
       *shard.mutable_outages() = stored.outages();
     }
+    // A successor that has committed can serve as soon as the holder's lease ends.
+    if (latest_tenure != shard.restored_tenure()) shard.clear_restored_tenure();
     // No standby has a replica of this tenure, so the next holder reads the counters from the ledger.
     shard.set_tenure(to_stored_time(now));
     write_entry({key, shard.SerializeAsString()});

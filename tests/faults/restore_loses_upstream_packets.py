@@ -8,7 +8,7 @@ from fixture.audit_faults import parse_faults
 from fixture.audit_group import Site
 from fixture.audit_rounds import Audit
 from fixture.recorded_group import subtract_counters
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 
 
 def check_promise() -> tuple[bool, str]:
@@ -21,4 +21,4 @@ def check_promise() -> tuple[bool, str]:
     return lost_count == 0, format_result("0 lost upstream packets", f"{lost_count}, with the counters {counters}")
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -37,6 +37,40 @@ TEST_F(GatewayRestart, FinalAccountsHaveTheLastCheckpointOfEachEndedTerm) {
   EXPECT_EQ(sum_traffic_bytes(gateway_->export_accounts().at({ShardId{1}, 0}).accounts(0)), 200);
 }
 
+// The parameter tells whether the restore has found the gateway's tenure to be the last one of the lost ledger.
+class GatewayRestore : public GatewayTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(GatewayRestore, ResumesAtTheFinalPositionOnlyOfTheRestoredTenure) {
+  commit_epoch(1, first_owner);
+  run_ledger();
+  TrunkPeer before = connect_trunk(first_owner);
+  before.send_claim(1);
+  for (const SequenceNumber sequence : {0, 1, 2}) before.send_packet(1, sequence);
+  const management::ShardStatus status = query_gateway().gateway().shards(0);
+  EXPECT_TRUE(status.has_lease());
+  gateway_->end_terms(now_);
+  const FinalAccounts accounts = gateway_->export_accounts();
+  store_.drop_clients();
+  ledger::ShardRecord restored;
+  restored.set_holder_id(1);
+  restored.set_tenure(1);
+  restored.set_restored_tenure(GetParam() ? status.tenure() : status.tenure() + 1);
+  store_.write_key(make_shard_key(ShardId{1}), restored.SerializeAsString());
+  commit_epoch(1001, Incarnation{});
+  const FinalAccountWriter writer(store_, GatewayId{1}, accounts);
+  store_.run_callbacks();
+  restart_gateway();
+  TrunkPeer after = connect_trunk(second_owner);
+  EXPECT_THAT(after.send_claim(1002), ElementsAre(GetParam() ? "accepted at 3" : "accepted without position"));
+
+  // The ledger still has the final position, which this tenure has passed.
+  after.send_packet(1002, 3);
+  restart_gateway();
+  EXPECT_THAT(connect_trunk(first_owner).send_claim(1003), ElementsAre("accepted without position"));
+}
+
+INSTANTIATE_TEST_SUITE_P(IsLastTenure, GatewayRestore, testing::Bool());
+
 TEST_F(GatewayRestart, KeepsFenceOfPredecessor) {
   commit_epoch(2, second_owner);
   restart_gateway();

@@ -111,5 +111,28 @@ TEST(GroupSurveyTest, ReportsTheServedShardsAndWhetherAllServersAreStopped) {
   EXPECT_TRUE(survey_group(options, copies).are_all_servers_stopped);
 }
 
+TEST(GroupSurveyTest, TakesTheLatestOfTwoHoldersAndItsTenureOnlyUnderALease) {
+  for (const uint32_t latest_id : {1, 2}) {
+    for (const bool has_lease : {false, true}) {
+      SurveyOptions options;
+      for (const char* text : {"10.0.0.1:1", "10.0.0.1:2"}) options.extra_addresses.insert(*SocketAddress::parse(text));
+      options.connect = [&](const SocketAddress& address) {
+        management::Response response;
+        response.mutable_gateway()->set_gateway_id(address.port);
+        management::ShardStatus& status = *response.mutable_gateway()->add_shards();
+        status.set_shard_id(4);
+        status.set_tenure(address.port);
+        status.set_takeover_number(address.port == latest_id ? 71 : 70);
+        status.set_has_lease(address.port == latest_id && has_lease);
+        return [response](const management::Request& /*request*/) { return response; };
+      };
+      CopySet copies;
+      const ledger::ShardRecord shard = survey_group(options, copies).shards.at(ShardId{4});
+      EXPECT_EQ(shard.holder_id(), latest_id);
+      EXPECT_EQ(shard.restored_tenure(), has_lease ? latest_id : 0);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace stackbond

@@ -233,6 +233,19 @@ TEST_F(RestoreTest, LeavesEachShardWithItsHolderAndItsHighestTakeoverNumber) {
   EXPECT_FALSE(result_.values.contains(make_shard_key(ShardId{5})));
 }
 
+TEST_F(RestoreTest, NamesAHoldersTenureOnlyIfNoCopyShowsASuccessor) {
+  restore_.state.shards[ShardId{4}].set_restored_tenure(11);
+  for (const uint64_t latest_tenure : {11, 12}) {
+    ledger::ShardRecord shard;
+    shard.set_tenure(latest_tenure);
+    ledger_.get_store().write_key(make_shard_key(ShardId{4}), shard.SerializeAsString());
+    restore_.ledgers.push_back(ledger_.copy_ledger());
+    run_restore();
+    EXPECT_EQ(get_restored<ledger::ShardRecord>(make_shard_key(ShardId{4})).restored_tenure(),
+              latest_tenure == 11 ? 11 : 0);
+  }
+}
+
 TEST_F(RestoreTest, TakesTheHistoryAndTheUsageSnapshotsOfARemainingMember) {
   const auto store_snapshot = [&](uint64_t down_bytes) {
     UsageMap totals;

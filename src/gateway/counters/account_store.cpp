@@ -23,7 +23,9 @@ static_assert(ChangeLog<FencedBundle>::chunk_size == account_chunk_size);
 
 }  // namespace
 
-void AccountStore::start_merge() {
+void AccountStore::start_merge(Incarnation restored_tenure) {
+  restored_tenure_ = restored_tenure;
+  final_positions_.clear();
   watch_.reset();
   unmerged_chunks_.reset();
   watch_.emplace(context_.store, make_account_prefix(fence_.get_shard_id()), [this](WatchUpdate update) {
@@ -59,6 +61,19 @@ void AccountStore::merge_chunk(const KeyValue& entry) {
       bundle.position.start_recovered_session(session_id);
     bundle.mark_changed();
   }
+  if (restored_tenure_ == Incarnation{} || Incarnation{chunk.final_tenure()} != restored_tenure_) return;
+  for (const auto& [bundle_id, bytes] : chunk.final_positions()) {
+    ByteReader reader(view_bytes(bytes));
+    UpstreamPosition position;
+    decode_value(reader, position);
+    if (reader.is_valid()) final_positions_.emplace_back(BundleId{bundle_id}, std::move(position));
+  }
+}
+
+void AccountStore::restore_positions() {
+  restored_tenure_ = {};
+  for (auto& [bundle_id, position] : std::exchange(final_positions_, {}))
+    fence_.get_bundle(bundle_id).position = std::move(position);
 }
 
 void AccountStore::request_write(BundleId bundle_id) {

@@ -15,9 +15,12 @@ class AccountStore {
   AccountStore(ShardContext& context, EpochFence& fence) : context_(context), fence_(fence) {}
 
   // Call it after the commit of a tenure. The ledger's accounts are merged into the fence before any is written.
-  void start_merge();
+  // `restored_tenure` is that of the replaced ShardRecord.
+  void start_merge(Incarnation restored_tenure);
   // Requires !is_merged(). Returns when to call it again.
   TimePoint merge_next_chunk();
+  // Requires is_merged(), and that no term has started. Gives the bundles the final positions of `restored_tenure`.
+  void restore_positions();
   // Returns whether each bundle's saved_usage is known.
   [[nodiscard]] bool is_merged() const { return !watch_; }
   // Returns whether the ledger has had any account of the shard.
@@ -45,6 +48,8 @@ class AccountStore {
   // Both exist only until the merge has ended.
   std::optional<ScopedWatch> watch_;
   std::optional<std::vector<KeyValue>> unmerged_chunks_;
+  Incarnation restored_tenure_{};
+  std::vector<std::pair<BundleId, UpstreamPosition>> final_positions_;
   uint64_t unattributed_count_ = 0;
   size_t commit_count_ = 0;
   // The accounts of the current interval.

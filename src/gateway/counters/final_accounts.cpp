@@ -1,9 +1,21 @@
 #include "gateway/counters/final_accounts.h"
 
+#include "gateway/counters/fence_report.h"
 #include "ledger/account_record.h"
 #include "ledger/keys.h"
 
 namespace stackbond {
+
+void add_final_accounts(const EpochFence& fence, Incarnation served_tenure, FinalAccounts& accounts) {
+  for (const FencedBundle& bundle : fence.get_bundles()) {
+    if (bundle.counters.get_account().is_empty()) continue;
+    ledger::AccountChunk& chunk = accounts[{fence.get_shard_id(), to_underlying(bundle.id) / account_chunk_size}];
+    *chunk.add_accounts() = export_account(bundle);
+    if (served_tenure == Incarnation{}) continue;
+    chunk.set_final_tenure(to_underlying(served_tenure));
+    (*chunk.mutable_final_positions())[to_underlying(bundle.id)] = to_byte_string(encode_to_bytes(bundle.position));
+  }
+}
 
 FinalAccountWriter::FinalAccountWriter(Store& store, GatewayId gateway_id, FinalAccounts accounts)
     : store_(store), gateway_id_(gateway_id), pending_chunks_(std::move(accounts)) {
@@ -21,6 +33,8 @@ void FinalAccountWriter::write_chunk(FinalAccounts::iterator chunk, const KeyVal
   ledger::AccountChunk merged;
   if (!merged.ParseFromString(stored_chunk.value)) merged.Clear();
   for (const ledger::Account& account : chunk->second.accounts()) merge_account(account, merged);
+  merged.set_final_tenure(chunk->second.final_tenure());
+  *merged.mutable_final_positions() = chunk->second.final_positions();
   const auto handle_result = [this, chunk](const TransactionResult& result) {
     ledger::ShardRecord shard;
     if (!result.is_applied && shard.ParseFromString(result.current[1].value) &&

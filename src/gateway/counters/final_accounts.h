@@ -1,7 +1,7 @@
 #pragma once
 
-// A gateway counts until it finds the ledger restored, and then restarts from that ledger. It stores its final accounts
-// there first.
+// A gateway serves until it finds the ledger restored, and then restarts from that ledger. The owners restart too, so
+// it stores its final accounts and upstream positions there first.
 
 #include <map>
 
@@ -13,6 +13,11 @@ namespace stackbond {
 
 // By shard and chunk index.
 using FinalAccounts = std::map<std::pair<ShardId, uint32_t>, ledger::AccountChunk>;
+
+class EpochFence;
+
+// Requires that the forwarder has closed the shard. Adds the positions too, unless `served_tenure` is 0.
+void add_final_accounts(const EpochFence& fence, Incarnation served_tenure, FinalAccounts& accounts);
 
 // Merges the accounts into those shards of `store` whose record names `gateway_id` as the holder. The store must run no
 // callback after the destruction of this object.

@@ -56,6 +56,7 @@ AcquiringRole::AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> pred
       predecessor_(std::move(predecessor)),
       previous_holder_id_(shard.record.get_holder_id()),
       previous_tenure_(shard.record.get_tenure()),
+      restored_tenure_(Incarnation{shard.record.get_record().restored_tenure()}),
       tenure_(Incarnation{shard.context.random.generate_uint64() | 1}),
       source_(select_source(shard, predecessor_ != nullptr)),
       // No other gateway serves without a commit, which would make that of this gateway fail.
@@ -131,6 +132,7 @@ TimePoint AcquiringRole::poll() {
     const TimePoint merge_time = accounts.merge_next_chunk();
     if (!accounts.is_merged()) return merge_time;
     shard_.replicator.start_recovery(/*is_exact=*/false);
+    accounts.restore_positions();
     phase_ = Phase::awaiting_barrier;
   }
   if (phase_ == Phase::awaiting_barrier && shard_.notices->has_barrier(tenure_)) {
@@ -243,7 +245,7 @@ void AcquiringRole::start_loading() {
   commit_time_ = context.now;
   spdlog::info("acquired a shard: shard_id={} source={}", to_underlying(shard_.id),
                ledger::ShardRecord::Source_Name(source_));
-  shard_.counters.get_store().start_merge();
+  shard_.counters.get_store().start_merge(restored_tenure_);
   if (source_ == ledger::ShardRecord::HANDOVER) {
     ++context.counters[GatewayCounter::handovers];
     predecessor_->report_commit();

@@ -74,6 +74,7 @@ class AcquiringRole {
   std::unique_ptr<HolderLink> predecessor_;
   GatewayId previous_holder_id_;
   Incarnation previous_tenure_;
+  Incarnation restored_tenure_;
   Incarnation tenure_;
   ledger::ShardRecord::Source source_;
   bool is_own_state_;

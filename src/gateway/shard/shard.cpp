@@ -500,6 +500,7 @@ void Shard::add_status(management::GatewayStatus& status) const {
   management::ShardStatus& shard = *status.add_shards();
   shard.set_shard_id(to_underlying(state_.id));
   shard.set_tenure(to_underlying(served_tenure_));
+  shard.set_has_lease(context_.now < std::get<HolderRole>(role_).get_lease_deadline());
   shard.set_takeover_number(served_takeover_number_);
   shard.set_standby_id(to_underlying(standby_id));
   *shard.mutable_witness_ids() = state_.record.get_record().witness_ids();

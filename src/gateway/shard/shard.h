@@ -69,6 +69,8 @@ class Shard {
   [[nodiscard]] bool may_offer() const { return is_named_standby() || state_.offer_time != no_deadline; }
   // Returns whether the fence has the shard's current state or a replica of it.
   [[nodiscard]] bool has_current_fence() const;
+  // Returns this gateway's tenure if the record still names it, or else 0.
+  [[nodiscard]] Incarnation get_served_tenure() const { return served_tenure_; }
   [[nodiscard]] const EpochFence& get_fence() const { return state_.replicator.get_fence(); }
   EpochFence& get_fence() { return state_.replicator.get_fence(); }
   ShardCounters& get_counters() { return state_.counters; }

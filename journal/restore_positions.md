@@ -1,0 +1,34 @@
+# A restore keeps the upstream positions
+
+## Problem
+
+A restore beside healthy servers and gateways lost about 0.4 s of every site's upstream packets (`restore_loses_upstream_packets.py`).
+Every process exits when it finds the ledger replaced, so both copies of a bundle's position ended together. The next holder guessed
+that its predecessor had crashed after a write, and the new owner skipped all that the site had sent into the stall. The predecessor
+knew the exact position, and already stored its final accounts in the restored ledger.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The survey reads the positions | Not built. The holder serves for seconds after it, so they would cause duplicates. |
+| The holder sends its `PositionReport` | Not built. It would have to outlive the start of a successor, which is usually its own next process on the same port. |
+| A file in the runtime directory | Not built. It needs systemd, and only serves a successor on the same host. |
+| The holder stores the positions with its final accounts | Chosen. It adds no transaction, and a successor reads those keys anyway. |
+
+## When a stored position is valid
+
+A position that is too low writes packets twice, so no tenure may have served since it was stored.
+
+- In the lost ledger: the restore names the holder's tenure in `restored_tenure` only if that gateway had its lease during the survey,
+  and the latest copy of the shard's record has the same tenure. A holder that was cut off and replaced fails both tests.
+- In the restored ledger: only the gateway that replaces the restore's own record uses the positions. No later record has `restored_tenure`,
+  so positions that remain in a key or in a backup have no effect.
+
+In every other case the packets are skipped as before. That includes a holder that finds the restored ledger only after another gateway has taken its shard.
+
+The survey also took the holder of a shard from whichever gateway answered last. It now takes the one with the higher takeover number.
+
+## Measurements
+
+MEASUREMENTS
