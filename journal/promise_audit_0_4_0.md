@@ -67,6 +67,10 @@ Leads, each seen once:
   newer subscribers, twice. The manual states both, and the command warned in the run whose output was kept.
 - `status` warns that RADIUS accounting is delayed for 15 s after a usage query has met a handover. That slows a rolling restart.
 
+Afterwards: find 1 is fixed in [restore_positions.md](restore_positions.md), and so are the [first](bugs/core_routes/small_probes_end_outage_early.md) and the
+[last](bugs/radius/usage_warning_outlasts_handover.md) lead. The [second](bugs/core_routes/looping_router_loses_unlisted_packets.md) is a known issue. In the third, those
+processes were killed after the ledger's disks had been erased, so no copy of the lost values was left.
+
 ## Promises that changed since 0.3.0
 
 From the difference of `docs/guarantees.md`. These are weaker, and are neither a proven boundary nor an accepted cost:

@@ -31,4 +31,11 @@ The survey also took the holder of a shard from whichever gateway answered last.
 
 ## Measurements
 
-MEASUREMENTS
+Real processes at -O1, on three virtual CPUs of a busy machine.
+
+| Run | Missing upstream packets before | After |
+|---|---|---|
+| The audit's eight sites, with two or three erased members | 153 and 277 | 0 in 3 restores, with no violation of any other promise |
+| `restore_loses_upstream_packets.py` | 24, 32 and 38 | 0 in 2 runs |
+
+Downstream packets are still lost in the stall, about 1,650 for those eight sites. They are counted or in the listed outage.
