@@ -128,7 +128,8 @@ void FlowSequencer::switch_source(Flow& flow) {
   visit_list(flow, [&](SourceId source, const TimedPacket& packet, uint64_t /*index*/) {
     oldest = std::min(oldest, {packet.latest_time, source});
   });
-  const auto [oldest_time, next_source] = oldest;
+  const TimePoint oldest_time = oldest.first;
+  const SourceId next_source = oldest.second;
   TimePoint overtaken_time = distant_past;
   if (next_source != flow.source) {
     const TimePoint window_end = oldest_time + max_path_skew;
