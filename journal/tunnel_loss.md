@@ -60,5 +60,6 @@ lossy sites look exactly like bad modems that ECMP has put on one server. The ve
 - *Two lossy samples in a row, valid for 1 s, are enough.* A site leaves a lossy channel after one, so the evidence dried up, and a site with both channels there lost 596 packets. A heavily lossy sample now
   counts at once and for 4 s, and one site shows that a recent fault has returned.
 - *A bundle without a proven loss is lossless.* With up to 40% of loss on the sites' own channels, 4 of 12 simulated seeds demoted a server. Counting only samples without any gap left 2, requiring almost no lossy bundle at the peers 1, and remembering an unproven loss for as long as a proven one none.
+- *Two thirds of the sites have a proven loss.* At 61%, one seed had too many unproven ones. The rule is now a majority, and under a quarter without a gap.
 
 On real processes beside builds, the lossy one of two servers delayed packets by at most 523 ms and lost none (one run).

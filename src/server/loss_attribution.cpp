@@ -19,7 +19,8 @@ void LossAttribution::update(const ArrivalLoss& own, TimePoint now) {
   for (const auto& [peer_id, report] : peers_) others += report.loss.sites;
   // The sites avoid the channels that were lossy, so few of them show that a fault has returned.
   const uint32_t min_count = now < ingress_loss_time_ + recurrence_window ? 1 : min_lossy_bundle_count;
-  has_ingress_loss_ = own.sites.lossy_count >= min_count && 3 * own.sites.lossy_count >= 2 * own.sites.measured_count &&
+  has_ingress_loss_ = own.sites.lossy_count >= min_count && 2 * own.sites.lossy_count > own.sites.measured_count &&
+                      4 * own.sites.lossless_count < own.sites.measured_count &&
                       others.lossless_count >= min_lossy_bundle_count && is_nearly_lossless(others) &&
                       16 * others.lossy_count < others.measured_count;
   if (has_ingress_loss_ && own.sites.lossy_count >= min_lossy_bundle_count) ingress_loss_time_ = now;
