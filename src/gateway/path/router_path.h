@@ -61,7 +61,7 @@ class RouterPath {
 
  private:
   // If only the link has failed, the router has withdrawn every route of a dead gateway after the longest hold time.
-  static constexpr int max_off_round_count = count_rounds(240s);
+  static constexpr int max_off_round_count = count_rounds(240s + timing::progress_timeout);
 
   [[nodiscard]] bool is_link_down() const { return link_.has_ever_returned() && link_.has_failed(); }
   [[nodiscard]] bool prefers_link() const;
