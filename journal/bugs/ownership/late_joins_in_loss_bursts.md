@@ -24,3 +24,5 @@ backup channel, keep the 4 requests a second.
 **Cost.** Up to 40 small datagrams for each late join, and about 30 kbit/s into an unmetered line that has a carrier and is dead.
 
 **Tests.** `tests/faults/late_join_on_bursty_channel.py`. `late_join_after_long_outage.py`.
+`late_join_on_only_channel.py` is expected to fail. Its run once also reported one unbilled packet, and did not when it ended 0.3 s later. The
+checker probably read the counters while a returning site's packet awaited its confirmation. That was not traced further.
