@@ -141,12 +141,18 @@ void Simulation::record_state() {
 void Simulation::run_until(Duration time) { events_.run_until(origin_ + time); }
 
 Report Simulation::finish() {
+  // A new owner knows no status for a round trip, and a returned server may be taking bundles at any time. An earlier
+  // query stands in for such an answer.
+  const auto query_views = [this] {
+    return plan_.scenario.has_managed_sites && plan_.recovery_deadline ? query_site_views(*this, run_plan_.sites.size())
+                                                                       : std::vector<SiteView>();
+  };
+  run_until(plan_.scenario.duration + drain_duration / 2);
+  const std::vector<SiteView> earlier_sites = query_views();
   run_until(plan_.scenario.duration + drain_duration);
   read_gateway_counters();
   const DeploymentMeasurements measurements = read_server_statuses();
-  const std::vector<SiteView> sites = plan_.scenario.has_managed_sites && plan_.recovery_deadline
-                                          ? query_site_views(*this, run_plan_.sites.size())
-                                          : std::vector<SiteView>();
+  const std::vector<SiteView> sites = query_views();
   faults_->record_faults(states_, *this);
 
   const Findings findings = checker_.finish();
@@ -170,8 +176,9 @@ Report Simulation::finish() {
   if (const Duration delay = findings.interactive_delays.get_max(); delay > plan_.max_added_delay.value_or(delay))
     report["failures"].push_back(fmt::format("a packet was delayed by {:.0f} ms", to_milliseconds(delay)));
   for (size_t index = 0; index < sites.size(); ++index) {
-    if (sites[index].state == RolloutState::applied) continue;
-    report["failures"].push_back(fmt::format("the profile of site-{} is {}", index, get_name(sites[index].state)));
+    const SiteView& view = sites[index].status ? sites[index] : earlier_sites[index];
+    if (view.state == RolloutState::applied) continue;
+    report["failures"].push_back(fmt::format("the profile of site-{} is {}", index, get_name(view.state)));
     report["simulation"]["missing_profile"] = true;
   }
   if (const size_t count = maintenance_->get_pending_restart_count(); count > 0) {

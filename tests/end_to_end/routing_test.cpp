@@ -30,7 +30,7 @@ class RoutingTest : public LabTest {
       plan.hosts.push_back({.name = host.get_name(),
                             .address = host.get_address(),
                             .published_addresses = {get_published_address().address},
-                            .links = {{host.get_address(), router_address}},
+                            .links = {{.host_address = host.get_address(), .router_address = router_address}},
                             .is_server = true});
       start_bird(host, topology.at("servers").at(index).at("namespace"),
                  format_host_bird_config(bgp, plan.hosts.back()));
