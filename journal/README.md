@@ -23,12 +23,15 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Searching for a working ingress server](port_search.md)
 - [Surviving a flood of forged and replayed datagrams](flood_protection.md)
 - [Stream records with a size](stream_version_4.md)
+- [A slow host drains itself, and a returned one fills up](slow_hosts.md)
+- [The site repeats where its last terms began](term_starts.md)
+- [Two points of presence](two_points_of_presence.md)
 
 ## Gateways and the core
 
 - [Many small shards, placed by the gateways](shards.md)
 - [Replacing a failed gateway](gateway_takeover.md), partly superseded by [peer_forwarding.md](peer_forwarding.md)
-- [Servers as witnesses of the gateways](witnesses.md), partly superseded by [counter_rows.md](counter_rows.md)
+- [Servers as witnesses of the gateways](witnesses.md), superseded by [counter_rows.md](counter_rows.md) and [lease_by_servers_or_ledger.md](lease_by_servers_or_ledger.md)
 - [The routers fence a removed gateway](gateway_removal.md)
 - [Forwarding between gateways instead of waiting for routers](peer_forwarding.md)
 - [A fast plain-IP core port](core_port.md)
@@ -41,6 +44,10 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [IPv6 next hops from the plan](planned_next_hops.md)
 - [A successor's route outranks its predecessor's](route_rank.md)
 - [Trunks on a lossy fabric](trunk_loss.md)
+- [The kernel's arrival times order a moving flow](arrival_times.md)
+- [The servers or the ledger grant a shard's lease](lease_by_servers_or_ledger.md)
+- [The placement of a shard's roles is a pure function](placement_function.md)
+- [Trunks between points of presence](distant_trunks.md)
 
 ## Counters, billing and RADIUS
 
@@ -50,6 +57,7 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Changing a connected subscriber, and rate plans](rate_plans.md)
 - [RADIUS](radius.md), partly superseded by [radius_state_machine.md](radius_state_machine.md)
 - [One RADIUS state machine for each User-Name](radius_state_machine.md)
+- [A gateway's next process inherits its addresses and descriptors](counts_across_restarts.md)
 
 ## Provisioning and restores
 
@@ -59,6 +67,7 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Usage snapshots are files on the members](usage_archive.md)
 - [Address history and large ledgers](address_history.md)
 - [Enrolment with one-time tokens](enrolment.md)
+- [A restore keeps the upstream positions](restore_positions.md)
 
 ## Bonding and the agent
 
@@ -78,6 +87,9 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Profiles travel as documents inside the session](site_profiles.md)
 - [The agent counts and enforces data caps](data_caps.md)
 - [A static agent](static_agent.md)
+- [Real-time flows](real_time_flows.md)
+- [A large transfer's delay from its handshake on](handshake_delay.md)
+- [When a metered channel starts](metered_channels.md)
 
 ## Speed and overload
 
@@ -99,6 +111,8 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [A gateway that falls behind](gateway_overload.md)
 - [Who pays when a trunk or the core port is full](trunk_overload.md)
 - [Counters under overload](starved_gateways.md)
+- [Where the time goes](where_the_time_goes.md)
+- [Overload costs only the excess](fair_share.md)
 
 ## Monitoring
 
@@ -119,6 +133,9 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [The time of `make test`](test_time.md)
 - [The tests of the faults found in release 0.2.0](case_tests.md)
 - [Reports from the field as tests](field_reports.md)
+- [The lab's corrections, and the baseline for speed work](lab_baseline.md)
+- [Zones on real processes](lab_zones.md)
+- [Running the whole peak in dilated time](time_dilation.md)
 
 ## Measurements, audits and reviews
 
@@ -136,3 +153,5 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Audit of the structure](structure_audit.md)
 - [Review of changes that loosened a test](test_changes_review.md)
 - [What remains of the 50,000 seeds from 130000000](traced_seeds.md)
+- [The whole peak through faults](peak_runs.md)
+- [First audit of the promises of 0.4.0](promise_audit_0_4_0.md)

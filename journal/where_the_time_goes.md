@@ -27,7 +27,7 @@ sending and receiving. Servers use no disk.
 
 | Phase | Took | Limit | Servers done: half, 90%, last | One site: median, p99 | Worker: user, kernel, queued, asleep | Ledger: CPU, disk | Waiting for | Why the last were last |
 |---|---|---|---|---|---|---|---|---|
-| The peak through all faults (P): CPU time per Gbit | 1.67 s; [a quiet machine](peak_runs.md) needs less | 0.37 s | A stream has no end. Workers' load: median 0.82, 90% 0.89, most 0.93 CPUs | A call's added delay: 9, 39 ms | 38, 41%, and 21% idle | 5% of all CPU time, no disk | Nothing: it computes. Servers take 54% of the time, gateways 29% and their interrupts 12%. | No tail: the busiest worker has 14% more load than the median. |
+| The peak through all faults (P): CPU time per Gbit | 1.67 s; 1.36 s on an idle machine without faults | 0.37 s | A stream has no end. Workers' load: median 0.82, 90% 0.89, most 0.93 CPUs | A call's added delay: 9, 39 ms | 38, 41%, and 21% idle | 5% of all CPU time, no disk | Nothing: it computes. Servers take 54% of the time, gateways 29% and their interrupts 12%. | No tail: the busiest worker has 14% more load than the median. |
 | An owner of 1,673 crashes at the peak (P) | 0.63 s | 0.34 s | Sites, not servers: 0.28, 0.32, 0.63 s | 283, 397 ms | As above | | The silence timeout | Not traced |
 | 40,000 dial in 20 s (A) | 20.17 s | 20.03 s; one site 34 ms | 20.07, 20.09, 20.17 s | 69, 180 ms | 5, 7, 6, 82% | 38, 42% | The sites' schedule. One site waits 41 ms for its commit, and 27 ms for the answer. | A slower machine: the last server had fewer sites than the mean. |
 | 30,000 redial in 20 s (A) | 20.24 s | 20.06 s; one site 58 ms | 20.14, 20.15, 20.24 s | 125, 434 ms | 6, 8, 6, 80% | 25, 24% | The schedule. One site waits 95 ms for its commit, which a busy client defers by up to 45 ms. | The same server |
@@ -54,7 +54,7 @@ A crash is the silence timeout of 250 ms, the orphans' commits at etcd's measure
 
 ## What it says
 
-**The data plane computes, at 4 times its limit,** evenly over the machines, and over half of it in the kernel. So each packet must cost less: fewer trunks, fuller batches and
+**The data plane computes, at 3.7 to 4.5 times its limit,** evenly over the machines, and over half of it in the kernel. So each packet must cost less: fewer trunks, fuller batches and
 one pass of BPF. That is the next speed work, from the [baseline](lab_baseline.md).
 
 **The control plane waits, and does not compute.** No role's threads were busy for over 30% of any phase, on average. The brief's redial takes 1.01 times its limit, and its crash 2.7 to 3.7 times. So the
