@@ -155,3 +155,4 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [What remains of the 50,000 seeds from 130000000](traced_seeds.md)
 - [The whole peak through faults](peak_runs.md)
 - [First audit of the promises of 0.4.0](promise_audit_0_4_0.md)
+- [Review of the tests that changed with zones and overload](review_of_zones_and_overload_tests.md)

@@ -32,6 +32,7 @@ One run each, with the daemons of commit a97a3ae0, built with -O3 and without li
 | Case | Factor | Result |
 |---|---|---|
 | `peak_all_faults`: an owner's crash, a gateway's crash, 2,700 stalled channels, and 30,000 sites that redial in 10 s | 32 | No violation. 99.25% arrived downstream and 99.92% upstream. Orphans stalled for at most 778 ms, the gateway's sites for 828 ms, and joins took at most 895 ms. |
+| Stalled channels with bulk TCP | 34 | No violation, and 99.99% arrived. The busiest worker needed 1.12 CPUs. |
 | 120 Gbit/s on 22 servers with 5 workers, and 6 gateways with 10 threads | 56 | 120.1 Gbit/s arrived. Workers needed 0.73 CPUs at the median and 0.86 at most, and gateway threads 1.14 and 1.57. **One `silent_refusal`.** |
 
 That violation is open. The site was accepted as its owner crashed, and the packets offered from then on did not arrive. No loss shows

@@ -86,6 +86,7 @@ TEST_P(BestChannelTest, ALossyNarrowChannelDoesNotDelayACall) {
 }
 
 TEST_P(BestChannelTest, APolicerIsNotTakenForRandomLoss) {
+  double lowest_early_share = 1;
   for (const auto& [mbps, burst_bytes] : {std::pair(25, 100'000), {8, 30'000}, {40, 1'000'000}, {25, 3'200'000}}) {
     std::vector channels{make_channel(200, 25, 10ms), make_channel(25, 25, 20ms)};
     channels[0].down.policer_mbps = mbps;
@@ -96,11 +97,16 @@ TEST_P(BestChannelTest, APolicerIsNotTakenForRandomLoss) {
     const UdpFlow& call = add_call(sender);
     add_tcp_flows(sender);
     // Beside a call one channel uses late binding, and CUBIC's window takes seconds to cover its lead time.
-    pair->run_for(8s);
-    EXPECT_GT(measure_goodput(12s), 0.8 * (mbps + 25)) << mbps;
+    const double start_mbps = measure_goodput(8s);
+    const double steady_mbps = measure_goodput(12s);
+    EXPECT_GT(steady_mbps, 0.8 * (mbps + 25)) << mbps;
+    lowest_early_share = std::min(lowest_early_share, (8 * start_mbps + 12 * steady_mbps) / 20 / (mbps + 25));
     EXPECT_LT(get_status(0).lost_datagrams, get_status(0).sent_datagrams / 20) << mbps;
     EXPECT_LT(call.get_delay(99), 80ms) << mbps;
   }
+  EXPECT_GT(lowest_early_share, 0.65);
+  // A known issue: the first 20 s should exceed 0.8 too.
+  EXPECT_LT(lowest_early_share, 0.8);
 }
 
 TEST_P(BestChannelTest, ACallLeavesAChannelThatOtherTrafficFills) {
