@@ -163,11 +163,21 @@ void BundleTable::poll_due_bundles(TimePoint now) {
   due_slots_.erase(due_slots_.begin(), due_slots_.begin() + static_cast<ptrdiff_t>(count));
 }
 
-TimePoint BundleTable::poll(TimePoint now) {
+// An account expires only after a whole retention time without a new attachment, at whose end its holder is reachable.
+void BundleTable::expire_final_accounts(TimePoint now) {
   for (auto entry = final_accounts_.rbegin(); entry != final_accounts_.rend() && entry->expiry_time == no_deadline;
        ++entry)
     entry->expiry_time = now + final_account_retention_time;
-  while (!final_accounts_.empty() && final_accounts_.front().expiry_time <= now) final_accounts_.pop_front();
+  while (!final_accounts_.empty() && final_accounts_.front().expiry_time <= now) {
+    FinalAccount& entry = final_accounts_.front();
+    if (entry.is_resent || !trunks_.get_client(entry.record.shard_id).is_reachable())
+      final_accounts_.push_back({std::move(entry.record), now + final_account_retention_time});
+    final_accounts_.pop_front();
+  }
+}
+
+TimePoint BundleTable::poll(TimePoint now) {
+  expire_final_accounts(now);
   if (now >= ingress_check_time_) check_ingress_servers();
   // The worker's status wakes it often enough for this.
   if (now >= quota_check_time_) report_quota_counts(now);
@@ -181,8 +191,10 @@ std::vector<ShardId> BundleTable::get_reachable_shards() const { return trunks_.
 TrunkSet::Callbacks BundleTable::make_trunk_callbacks() {
   return {.handle_connected =
               [this](ShardId shard_id) {
-                for (const auto& [record, expiry_time] : final_accounts_) {
-                  if (record.shard_id == shard_id) trunks_.get_client(shard_id).send_record(record);
+                for (FinalAccount& entry : final_accounts_) {
+                  if (entry.record.shard_id != shard_id) continue;
+                  trunks_.get_client(shard_id).send_record(entry.record);
+                  entry.is_resent = true;
                 }
                 for (OwnedBundle* bundle : list_bundles(shard_id)) bundle->send_claim();
               },

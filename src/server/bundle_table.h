@@ -65,10 +65,13 @@ class BundleTable {
     trunk::FinalAccount record;
     // The next poll() sets it.
     TimePoint expiry_time = no_deadline;
+    // Whether a new attachment has got it during the current retention time.
+    bool is_resent = false;
   };
 
   TrunkSet::Callbacks make_trunk_callbacks();
   void report_final_account(trunk::FinalAccount record);
+  void expire_final_accounts(TimePoint now);
   // Returns the bundles of `shard_id`, or all, in identifier order.
   std::vector<OwnedBundle*> list_bundles(std::optional<ShardId> shard_id);
   [[nodiscard]] std::optional<SlotIndex> find_slot(BundleId bundle_id) const;
@@ -95,7 +98,7 @@ class BundleTable {
   std::vector<SlotIndex> due_slots_;
   DeadlineTable deadlines_;
   std::tuple<RecordBatch<trunk::DownstreamPacket>, RecordBatch<trunk::Confirmation>> record_batches_;
-  // Of the removed bundles, oldest first. Each new attachment gets them again, because a holder may fail with them.
+  // Of the removed bundles, in expiry order. Each new attachment gets them again, because a holder may fail with them.
   std::deque<FinalAccount> final_accounts_;
   // The arrival time of the trunk data being handled.
   TimePoint receive_time_;
