@@ -39,3 +39,6 @@ In `data_cap_is_exceeded`, curl downloads at 80 Mbit/s through an owner's crash 
 
 A call is any UDP flow below a rate, so many slow flows pass `calls_only`: four upstream flows of 250 kbit/s did in the simulator. A limit on their sum
 would cut an office's calls, and is not built.
+
+The script later reported lost call packets, and the first guess was the link's queue. The irtt server had dropped them itself: by default it accepts bursts of
+five packets, and a failover delays upstream packets by about 120 ms. Its log had 35, 37 and 29 drops in runs that lost 35, 37 and 29. It now runs with `-i 0`.

@@ -74,7 +74,8 @@ def check_data_cap():
     run_command(f"truncate --size 10G {group.directory}/file")
     for command in (
         [sys.executable, "-m", "http.server", "--directory", group.directory, "8080"],
-        ["irtt", "server", "-b", f"{CORE_ADDRESS}:2112"],
+        # With its default -i 10ms, the server itself drops the sixth packet of a burst, as after a failover.
+        ["irtt", "server", "-i", "0", "-b", f"{CORE_ADDRESS}:2112"],
         ["ip", "netns", "exec", site.namespace, "sh", "-c", DOWNLOAD_SCRIPT],
     ):
         subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
