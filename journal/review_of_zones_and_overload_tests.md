@@ -47,3 +47,10 @@ Three subscribers can now demote a server, although subscribers are untrusted. T
 
 The figures of [that table](where_the_time_goes.md) agree with the runs' reports, after five corrections in 8db707bf. The valid run with 8 crashes broke the limit of 3 s, and now has a row.
 The dilated run did not judge `epoch_order`. The limit of 6,000 dials a second is only the highest rate that ran: the next was 15,000. The limits, the simulated gain of the address order and the core-hours were not checked.
+
+## After the review
+
+- The policer test also bounds its first 20 s again, as a known issue, and the three zone seeds are stored plans that must fail.
+- `data_cap_is_exceeded` runs its irtt server with `-i 0`. That server had dropped the burst that follows a failover's pause of about 120 ms, and had logged exactly
+  as many drops as the call lost. A second model checked the change: the expected loss is still 0, but the script no longer limits that pause by accident.
+- The two intermittent scripts still have no bound, and the excuses for a dead bucket and for a missing lease are still wider than their proofs.
