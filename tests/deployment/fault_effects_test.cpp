@@ -109,15 +109,15 @@ TEST(FaultEffectsTest, ZonePartitionCutsOnlyTheSelectedLinks) {
 }
 
 TEST(AddressPlanTest, NoZoneHasAMajorityOfTheLedger) {
-  for (size_t server_count = 2; server_count <= 40; ++server_count) {
-    for (size_t zone_count = 2; zone_count <= server_count; ++zone_count) {
-      const HostLayout layout{server_count, 2, zone_count};
+  for (size_t group_size = 2; group_size <= 40; ++group_size) {
+    for (size_t zone_count = 2; zone_count <= group_size; ++zone_count) {
+      const HostLayout layout{group_size, 2, zone_count};
       const std::vector<FabricHost> members = layout.list_ledger_members();
-      EXPECT_EQ(std::set(members.begin(), members.end()).size(), list_ledger_hosts(server_count).size());
+      EXPECT_EQ(std::set(members.begin(), members.end()).size(), list_ledger_hosts(group_size).size());
       for (const FabricHost member : members) {
         const auto is_in_zone = [&](FabricHost other) { return !layout.is_between_zones(member, other); };
         EXPECT_LT(2 * std::ranges::count_if(members, is_in_zone), std::ssize(members));
-        EXPECT_LT(member.index, server_count);
+        EXPECT_LT(member.index, group_size);
       }
     }
   }

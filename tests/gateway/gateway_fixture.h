@@ -4,9 +4,11 @@
 #include <gmock/gmock.h>
 
 #include "accounting/account.h"
+#include "gateway/forwarding/forwarder.h"
 #include "gateway/gateway.h"
 #include "ledger/keys.h"
 #include "ledger/shard_notice.h"
+#include "server/trunk_client.h"
 #include "tests/support/home_pool.h"
 #include "tests/support/stream_client.h"
 #include "wire/trunk.h"
