@@ -27,7 +27,9 @@ add_test(NAME Simulator.PassesRegressionSeeds COMMAND stackbond-lab simulate-ran
   70005065 93001718 130003372 130003983 130005474 130016253 130025992 130026074 130027256 130029575 130036042 130045246
   140000327 140001261 140010456 731006192 731014425)
 file(GLOB plan_files CONFIGURE_DEPENDS plans/*.json)
-add_test(NAME Simulator.PassesStoredPlans COMMAND stackbond-lab simulate-plan --count 8 --max-late-percent 20 ${plan_files})
+add_test(NAME Simulator.PassesStoredPlans
+  COMMAND stackbond-lab simulate-plan --count 8 --max-late-percent 20 --jobs ${seed_job_count} ${plan_files})
+set_tests_properties(Simulator.PassesStoredPlans PROPERTIES COST 100 PROCESSORS ${seed_job_count})
 add_test(NAME Simulator.GivesTheSameResultInEveryProcess
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/compare_runs.sh $<TARGET_FILE:stackbond-lab>)
 set_tests_properties(Simulator.PassesRegressionSeeds Simulator.PassesStoredPlans
