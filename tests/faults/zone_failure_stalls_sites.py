@@ -10,11 +10,21 @@ import time
 
 from fixture.routed_group import Traffic, open_stream_pair
 from fixture.runner import IS_CONTROL, format_result, run_test
+from fixture.system import log_message, wait_until
 from fixture.zoned_group import ZonedDeployment
 
 SITE_COUNT = 6
 MAX_STALL_S = 3
 OBSERVATION_S = 8
+
+
+def read_ready_status(group):
+    """Returns None while a server is not ready, which is a true risk."""
+    status = group.query_ctl("status")
+    if status["servers"]["ready"] == status["servers"]["total"]:
+        return status
+    log_message(f"a server is not ready: {status}")
+    return None
 
 
 def check_promise() -> tuple[bool, str]:
@@ -26,7 +36,7 @@ def check_promise() -> tuple[bool, str]:
         addresses = group.add_site(f"site-{index}")
         streams += open_stream_pair(f"site-{index}", addresses[0], packet_rate=50)
     holders = sorted(group.get_holder(f"site-{index}") for index in range(SITE_COUNT))
-    first_risks = group.query_ctl("status")["zones"]["risks"]
+    first_risks = wait_until("all servers are ready", lambda: read_ready_status(group), interval_s=1)["zones"]["risks"]
     traffic = Traffic(streams)
     time.sleep(1)
     if "--cut" in sys.argv or "--backbone" in sys.argv:
