@@ -71,14 +71,14 @@ class Channel:
     queue_ms: int = 100
 
 
-def make_scenario(channels: list[Channel]) -> str:
+def make_scenario(channels: list[Channel], site_count: int = 1) -> str:
     text = "seed = 1\nduration_s = 60\nwarmup_s = 30\n[servers]\ncount = 3\nmax_bundles = 20\n"
     for channel in dict.fromkeys(channels):
         text += (f"[profiles.delay_{channel.delay_ms}]\nqueue_ms = {channel.queue_ms}\nmtu_bytes = 1500\n"
                  f"down_mbps = {channel.rate_mbps}\nup_mbps = {channel.rate_mbps}\n"
                  f"delay_ms = {channel.delay_ms}\nloss_percent = {channel.loss_percent}\n")
     names = json.dumps([f"delay_{channel.delay_ms}" for channel in channels])
-    return text + (f"[groups.site]\ncount = 1\nchannels = {names}\ndial_window_s = 1\n"
+    return text + (f"[groups.site]\ncount = {site_count}\nchannels = {names}\ndial_window_s = 1\n"
                    "[traffic]\ndown_mbps = 0\nup_mbps = 0\nzipf_exponent = 0\nsite_cap_percent = 80\n"
                    "burst_on_ms = 1000\nburst_off_ms = 0\ndown_packet_mix = [[1400, 100]]\n"
                    "up_packet_mix = [[1400, 100]]\ninteractive_sites_percent = 0\n"

@@ -25,11 +25,17 @@ class PeakScenario:
     zones: Table = field(default_factory=lambda: {"count": 1})
     # The CPUs that the deployment and the generator need in real time, with a reserve.
     cpu_count: int = 180
+    site_share: float = 1
+    dial_window_s: float = DIAL_WINDOW_S
+    # Replaces keys of every channel profile.
+    profile: Table = field(default_factory=dict)
 
     def build_table(self, scenario_directory: Path) -> Table:
         scenario = tomllib.loads((scenario_directory / f"{self.reference_name}.toml").read_text())
         for group in scenario["groups"].values():
-            group["dial_window_s"] = DIAL_WINDOW_S
+            group.update(count=round(group["count"] * self.site_share), dial_window_s=self.dial_window_s)
+        for profile in scenario["profiles"].values():
+            profile |= self.profile
         scenario["servers"] |= PEAK_SERVERS | self.servers
         scenario["traffic"] |= self.traffic
         return scenario | {"duration_s": self.duration_s, "warmup_s": self.warmup_s, "zones": self.zones,
