@@ -7,6 +7,9 @@ namespace {
 
 // Raft draws each election's timeout between this and twice this.
 constexpr Duration election_timeout = 200ms;
+// etcd writes about 15,000 keys a second, in batches that the delay of a request already includes.
+constexpr Duration key_write_time = Duration(1s) / 15'000;
+constexpr Duration batch_time = 128 * key_write_time;
 
 }  // namespace
 
@@ -68,6 +71,13 @@ bool LedgerModel::has_majority(size_t member) const {
     if (is_running(voter) && are_peers_connected(member, voter)) ++vote_count;
   }
   return is_running(member) && 2 * vote_count > hosts_.size();
+}
+
+Duration LedgerModel::enqueue_transaction(const Transaction& transaction) {
+  const TimePoint now = events_.get_time();
+  queue_end_time_ =
+      std::max(queue_end_time_, now) + std::max<int64_t>(std::ssize(transaction.writes), 1) * key_write_time;
+  return std::max<Duration>(queue_end_time_ - now - batch_time, 0s);
 }
 
 TransactionResult LedgerModel::apply_transaction(const Transaction& transaction) {

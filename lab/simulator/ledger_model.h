@@ -43,6 +43,8 @@ class LedgerModel {
   // True if `member` is the leader or is connected to it.
   [[nodiscard]] bool can_commit(size_t member) const;
 
+  // Returns how long `transaction` waits for earlier ones, and reserves its share of the ledger's rate.
+  Duration enqueue_transaction(const Transaction& transaction);
   TransactionResult apply_transaction(const Transaction& transaction);
   // Applies `transaction` once `member` can commit, and tells nobody.
   void apply_later(size_t member, Transaction transaction);
@@ -74,6 +76,7 @@ class LedgerModel {
   bool is_election_queued_ = false;
   Revision revision_ = 0;
   uint64_t transaction_count_ = 0;
+  TimePoint queue_end_time_ = distant_past;
   std::map<std::string, KeyValue, std::less<>> entries_;
   std::vector<std::pair<size_t, Transaction>> delayed_transactions_;
   std::map<std::string, std::map<ObserverId, Observer>, std::less<>> observers_;

@@ -85,7 +85,8 @@ void ModelledStore::send_request(Request request) {
   if (!fabric_.is_running(host_) || fabric_.draw_loss(host_, ledger_.get_member_host(member_), ledger_segment)) {
     return retry_request(std::move(request), member_);
   }
-  const Duration delay = draw_delay() + get_zone_delay(member_) + ledger_.get_consensus_delay(member_);
+  const Duration delay = draw_delay() + get_zone_delay(member_) + ledger_.get_consensus_delay(member_) +
+                         (ledger_.can_commit(member_) ? ledger_.enqueue_transaction(request.transaction) : 0s);
   events_.schedule_after(delay, [this, member = member_, request = std::move(request)]() mutable {
     serve_request(std::move(request), member);
   });

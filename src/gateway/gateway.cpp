@@ -33,7 +33,7 @@ class Gateway::Impl {
             [this](StreamId stream_id) { forget_stream(stream_id); }),
         context_{options_, store, streams, acceptor_, random, core_port} {
     context_.forwarder.set_claim_hook(
-        [this](ShardId shard_id, BundleId bundle_id) { shards_.at(shard_id).prepare_claim(bundle_id); });
+        [this](const trunk::Claim& claim) { return shards_.at(claim.shard_id).prepare_claim(claim); });
     context_.forwarder.set_path_reader([this](StreamId id) {
       return options_.read_path_state ? options_.read_path_state(id)
                                       : StreamPathState{{}, context_.streams.get_backlog_size(id)};

@@ -56,7 +56,7 @@ std::variant<ServerId, RefusalReason> Auction::find_winner(const AuctionCriteria
 
 control::Award& Auction::send_award(const VersionedRecord& versioned) {
   ++award_count_;
-  set_state(AuctionState::awarded, award_timeout);
+  await_winner(AuctionState::awarded);
   control::Award& award = *environment_.messenger.add_message(winner_id_).mutable_award();
   award.set_bundle_id(to_underlying(bundle_id_));
   award.set_record(versioned.record.SerializeAsString());
@@ -69,10 +69,17 @@ control::Award& Auction::send_award(const VersionedRecord& versioned) {
 // A winner that has accepted declines later if its commit fails.
 void Auction::handle_award_response(ServerId sender, bool is_accepted) {
   if (state_ < AuctionState::reserved || award_count_ == 0 || sender != winner_id_) return;
-  if (is_accepted) return set_state(AuctionState::accepted, timing::commit_timeout);
+  if (state_ == AuctionState::awarded)
+    environment_.answer_progress[sender].record_completion(request_time_, environment_.context.now);
+  if (is_accepted) return await_winner(AuctionState::accepted);
   declined_ids_.push_back(sender);
   environment_.bid_book.expire_old_bids();
   set_state(AuctionState::bidding);
+}
+
+void Auction::handle_commit(ServerId owner_id) {
+  if (state_ == AuctionState::accepted && owner_id == winner_id_)
+    environment_.commit_progress[owner_id].record_completion(request_time_, environment_.context.now);
 }
 
 void Auction::handle_directory_change() {
@@ -80,7 +87,24 @@ void Auction::handle_directory_change() {
     set_state(AuctionState::bidding);
 }
 
+void Auction::await_winner(AuctionState state) {
+  state_ = state;
+  request_time_ = environment_.context.now;
+  deadline_ = find_winner_deadline();
+}
+
+TimePoint Auction::find_winner_deadline() const {
+  if (state_ == AuctionState::accepted)
+    return environment_.commit_progress[winner_id_].get_wait_start(request_time_) + timing::commit_timeout;
+  return environment_.answer_progress[winner_id_].get_wait_start(request_time_) + award_timeout +
+         environment_.context.group_round_trip;
+}
+
 void Auction::handle_timeout() {
+  if (state_ >= AuctionState::awarded) {
+    deadline_ = find_winner_deadline();
+    if (environment_.context.now < deadline_) return;
+  }
   if (state_ == AuctionState::awarded) {
     if (award_count_ < max_award_count_) return set_state(AuctionState::reserved);
     environment_.bid_book.discard_bid(winner_id_);

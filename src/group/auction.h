@@ -1,6 +1,7 @@
 #pragma once
 
 #include "group/bid_book.h"
+#include "group/queue_progress.h"
 #include "group/versioned_record.h"
 
 namespace stackbond {
@@ -11,6 +12,9 @@ struct AuctionEnvironment {
   const Directory& directory;
   Messenger& messenger;
   BidBook bid_book{context, directory, messenger};
+  // Of each winner's answers to awards, and of its commits.
+  std::map<ServerId, QueueProgress> answer_progress;
+  std::map<ServerId, QueueProgress> commit_progress;
 };
 
 //   delayed   It waits for a retry, or for another auctioneer.
@@ -45,11 +49,15 @@ class Auction {
   control::Award& send_award(const VersionedRecord& versioned);
 
   void handle_award_response(ServerId sender, bool is_accepted);
+  void handle_commit(ServerId owner_id);
   void handle_directory_change();
   void handle_timeout();
 
  private:
   void set_state(AuctionState state, std::optional<Duration> timeout = std::nullopt);
+  // Both are for the states `awarded` and `accepted`.
+  void await_winner(AuctionState state);
+  [[nodiscard]] TimePoint find_winner_deadline() const;
   std::variant<ServerId, RefusalReason> find_winner(const AuctionCriteria& criteria);
 
   AuctionEnvironment& environment_;
@@ -60,6 +68,8 @@ class Auction {
   ServerId winner_id_{};
   Incarnation winner_incarnation_{};
   int award_count_ = 0;
+  // When the state became `awarded` or `accepted`.
+  TimePoint request_time_;
   // The servers that have declined since the latest attempt that found no winner.
   std::vector<ServerId> declined_ids_;
   int failure_count_ = 0;

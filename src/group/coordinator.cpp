@@ -5,7 +5,7 @@
 namespace stackbond {
 namespace {
 
-// The second-ranked coordinator auctions an orphan that the first-ranked one has left for this long.
+// The second-ranked coordinator auctions an orphan when the first-ranked one has placed none for this long.
 constexpr Duration second_rank_delay = 8 * timing::heartbeat_interval;
 // A stall that has ended is no longer reported.
 constexpr Duration stall_report_lifetime = 2 * timing::stall_report_interval;
@@ -21,7 +21,7 @@ void Coordinator::handle_request(const SiteRequest& request) {
   if (entry.auction.get_state() == AuctionState::accepted)
     return callbacks_.forward_request(entry.auction.get_winner_id(), request);
   entry.waiting.add_request(request);
-  entry.auction.end_delay();
+  if (get_remaining_deferral(request.header.bundle_id) <= 0s) entry.auction.end_delay();
   schedule_auction(request.header.bundle_id, entry);
 }
 
@@ -55,6 +55,11 @@ void Coordinator::handle_record_change(BundleId bundle_id, const VersionedRecord
   }
   if (directory_.has_active_owner(record)) {
     if (found == entries_.end() || found->second.stall) return;
+    Auction& auction = found->second.auction;
+    auction.handle_commit(ServerId(record.owner_id()));
+    const ServerId first_id = cache_.get_coordinators(bundle_id)[0];
+    if (auction.get_state() == AuctionState::delayed && first_id != context_.self_id)
+      placement_times_[first_id] = context_.now;
     forward_waiting_requests(found->second, ServerId(record.owner_id()));
     finish_auction(bundle_id);
   } else if (directory_.is_orphan(record)) {
@@ -96,7 +101,9 @@ TimePoint Coordinator::poll() {
   while (const auto timer = timers_.pop_expired(context_.now)) {
     const auto found = entries_.find(timer->second);
     if (found == entries_.end() || found->second.auction.get_deadline() != timer->first) continue;
-    found->second.auction.handle_timeout();
+    Auction& auction = found->second.auction;
+    const Duration deferral = auction.get_state() == AuctionState::delayed ? get_remaining_deferral(found->first) : 0s;
+    deferral > 0s ? auction.delay_bidding(deferral) : auction.handle_timeout();
     schedule_auction(found->first, found->second);
   }
   BidBook& bid_book = environment_.bid_book;
@@ -104,6 +111,11 @@ TimePoint Coordinator::poll() {
     for (const BundleId bundle_id : std::exchange(bidding_ids_, {})) run_auction(bundle_id, entries_.at(bundle_id));
   }
   return std::min(timers_.get_next_deadline(), bidding_ids_.empty() ? no_deadline : bid_book.get_round_deadline());
+}
+
+Duration Coordinator::get_remaining_deferral(BundleId bundle_id) const {
+  const auto entry = placement_times_.find(cache_.get_coordinators(bundle_id)[0]);
+  return entry == placement_times_.end() ? 0s : entry->second + second_rank_delay - context_.now;
 }
 
 Coordinator::Entry& Coordinator::get_entry(BundleId bundle_id) {

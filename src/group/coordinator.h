@@ -58,6 +58,8 @@ class Coordinator {
     TimePoint queued_deadline = no_deadline;
   };
 
+  // Returns how long the orphan is still left to a first-ranked coordinator that is placing others.
+  [[nodiscard]] Duration get_remaining_deferral(BundleId bundle_id) const;
   Entry& get_entry(BundleId bundle_id);
   Stall& get_stall(BundleId bundle_id);
   // Call it after each change of the entry's auction.
@@ -83,6 +85,8 @@ class Coordinator {
   // The auctions in the state `bidding`.
   std::set<BundleId> bidding_ids_;
   TimerQueue<BundleId> timers_;
+  // By other first-ranked coordinator: when an orphan that was left to it last got an owner.
+  std::map<ServerId, TimePoint> placement_times_;
 };
 
 }  // namespace stackbond

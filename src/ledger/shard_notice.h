@@ -1,7 +1,8 @@
 #pragma once
 
 // Every change of a bundle's record also writes a notice, in the same transaction, under a prefix of its shard. So a
-// gateway follows the bundles of its own shards and reads no other record.
+// gateway follows the bundles of its own shards and reads no other record. Only the successor of an evicted owner
+// writes none, because the eviction itself fences that owner at every later holder (journal/one_key_per_orphan.md).
 
 #include <string>
 

@@ -21,6 +21,15 @@ SiteAssignment get_assignment(const ledger::BundleRecord& record) {
   return {record.profile(), list_quota_counts(record)};
 }
 
+// Returns whether the two records' notices differ only in the epoch and its owner. A notice with quarantined bindings
+// stands for its whole record.
+bool changes_only_owner(const ledger::BundleRecord& previous, ledger::BundleRecord record) {
+  record.set_epoch(previous.epoch());
+  record.set_owner_id(previous.owner_id());
+  record.set_owner_incarnation(previous.owner_incarnation());
+  return record.quarantined_bindings().empty() && make_notice({}, record).value == make_notice({}, previous).value;
+}
+
 }  // namespace
 
 Transaction make_record_transaction(BundleId bundle_id, Revision revision, const ledger::BundleRecord& record) {
@@ -250,9 +259,10 @@ void BundleLifecycle::end_ownership() {
 }
 
 void BundleLifecycle::commit_record(ledger::BundleRecord record,
-                                    std::optional<Transaction::Condition> extra_condition) {
+                                    std::optional<Transaction::Condition> eviction_condition) {
   record.clear_has_unapplied_change();
   Transaction transaction = make_record_transaction(id_, versioned_.revision, record);
+  if (eviction_condition && changes_only_owner(versioned_.record, record)) transaction.writes.pop_back();
   transaction.conditions.push_back(environment_.membership.make_condition());
   if (record.public_key() != versioned_.record.public_key()) {
     std::ranges::move(make_history_writes(id_, versioned_.record, record, environment_.create_stamp()),
@@ -260,7 +270,7 @@ void BundleLifecycle::commit_record(ledger::BundleRecord record,
   }
   if (const std::vector<std::string> alerts = list_quota_alerts(versioned_.record, record); !alerts.empty())
     transaction.writes.push_back(make_audit_write(record.name(), "data cap", alerts, environment_.create_stamp(), id_));
-  if (extra_condition) transaction.conditions.push_back(std::move(*extra_condition));
+  if (eviction_condition) transaction.conditions.push_back(std::move(*eviction_condition));
   // An award holds up a join or an orphan. A later commit delays at most the first packets of a restarted site.
   transaction.is_deferrable = !is_in_state<Awarded>();
   has_uncommitted_session_ = false;
@@ -334,9 +344,11 @@ void BundleLifecycle::install_epoch(bool is_new_session) {
     secret = environment_.context.random.generate_array<sizeof(Key)>();
   }
   environment_.post_command(
-      id_, InstallBundle{id_, installed_epoch_, environment_.membership.get_incarnation(),
-                         SessionId{record.session().id()}, *secret, get_addresses(record), ShardId(record.gateway_id()),
-                         std::move(handover), record.is_stall_move(), is_new_session, get_assignment(record)});
+      id_,
+      InstallBundle{id_, installed_epoch_, environment_.membership.get_incarnation(), SessionId{record.session().id()},
+                    *secret, get_addresses(record), ShardId(record.gateway_id()), std::move(handover),
+                    record.is_stall_move(), is_new_session, get_assignment(record), environment_.context.self_id,
+                    static_cast<uint64_t>(environment_.membership.make_condition().revision)});
 }
 
 }  // namespace stackbond

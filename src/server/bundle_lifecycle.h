@@ -149,7 +149,8 @@ class BundleLifecycle {
   [[nodiscard]] const Bytes* find_announcement() const;
 
   [[nodiscard]] ledger::BundleRecord make_owned_record(bool is_stall_move) const;
-  void commit_record(ledger::BundleRecord record, std::optional<Transaction::Condition> extra_condition = {});
+  // `eviction_condition` holds if the previous owner is no member.
+  void commit_record(ledger::BundleRecord record, std::optional<Transaction::Condition> eviction_condition = {});
   void handle_lost_ownership(const ledger::BundleRecord& proposed);
   void install_epoch(bool is_new_session);
   void abandon_epoch(ControlCounter counter);

@@ -92,7 +92,8 @@ void OwnedBundle::send_claim() {
   term_ = {get_epoch(), claim_count_++};
   write_bound_ = {};
   trunk_.send_record(trunk::Claim{get_id(), term_, installation_.incarnation, installation_.session_id,
-                                  installation_.addresses, position_, installation_.shard_id, account_.encode_bytes()});
+                                  installation_.addresses, position_, installation_.shard_id, account_.encode_bytes(),
+                                  installation_.owner_id, installation_.member_revision});
 }
 
 void OwnedBundle::end_session(SessionId next_session_id) {

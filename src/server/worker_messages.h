@@ -77,6 +77,9 @@ struct InstallBundle {
   // The commit of `epoch` has created the session, so no other owner has served it.
   bool is_new_session = false;
   SiteAssignment assignment;
+  // As in trunk::Claim.
+  ServerId owner_id{};
+  uint64_t member_revision = 0;
 };
 
 // Starts or cancels the worker's part of a planned move. A started one ends in BundleFlushed.

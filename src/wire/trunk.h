@@ -125,7 +125,11 @@ struct Claim {
   ShardId shard_id{};
   // The owner's copy of the bundle's Account.
   Bytes account;
-  STACKBOND_FIELDS(bundle_id, term, incarnation, session_id, addresses, position, shard_id, account);
+  // The revision of the owner's member record under which it has committed the epoch.
+  ServerId owner_id{};
+  uint64_t member_revision = 0;
+  STACKBOND_FIELDS(bundle_id, term, incarnation, session_id, addresses, position, shard_id, account, owner_id,
+                   member_revision);
 };
 
 // The copy of the Account of an owner that has lost the bundle, or has added to an earlier term. Any gateway thread of

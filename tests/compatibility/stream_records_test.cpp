@@ -58,7 +58,9 @@ TEST(StreamFormat, KeepsTheRecordsOfATrunk) {
                                                                  .addresses = stored_addresses,
                                                                  .position = make_stored_position(),
                                                                  .shard_id = stored_shard,
-                                                                 .account = stored_bytes});
+                                                                 .account = stored_bytes,
+                                                                 .owner_id = ServerId{2},
+                                                                 .member_revision = 3});
   expect_stored_record<OwnerRecords>(
       "trunk.upstream_packet",
       trunk::UpstreamPacket{.bundle_id = stored_bundle, .epoch = stored_epoch, .sequence = 1, .packet = stored_bytes});

@@ -59,6 +59,43 @@ TEST_F(GatewayTest, LaggingLedgerDoesNotLowerFence) {
   EXPECT_THAT(owner.send_packet(2, 0), ElementsAre("confirmed below 1"));
 }
 
+// The successor of an evicted owner writes no notice, and the previous holder may have admitted it.
+TEST_F(GatewayTest, NewHolderRefusesAnOwnerWhoseMembershipHasEnded) {
+  const std::string member_key = make_member_key(ServerId{5});
+  ledger::MemberRecord member;
+  const auto write_member = [&] {
+    store_.write_key(member_key, member.SerializeAsString());
+    return static_cast<uint64_t>(store_.read_key(member_key).revision);
+  };
+  trunk::Claim claim{.bundle_id = bundle_id,
+                     .term = {Epoch{1}},
+                     .incarnation = first_owner,
+                     .session_id = first_session,
+                     .addresses = site_addresses,
+                     .shard_id = ShardId{1},
+                     .owner_id = ServerId{5},
+                     .member_revision = write_member()};
+  commit_epoch(1, first_owner);
+  run_ledger();
+  EXPECT_THAT(connect_trunk(first_owner).send_records(claim), ElementsAre("accepted at 0"));
+
+  ++claim.term.claim_index;
+  member.set_is_evicted(true);
+  write_member();
+  restart_gateway();
+  EXPECT_THAT(connect_trunk(first_owner).send_records(claim), ElementsAre("fenced 1"));
+  store_.apply_transaction({.writes = {{member_key, std::nullopt}}});
+  restart_gateway();
+  EXPECT_THAT(connect_trunk(first_owner).send_records(claim), ElementsAre("fenced 1"));
+
+  // The gateway has not read this registration yet.
+  member.set_is_evicted(false);
+  claim.term = {Epoch{3}};
+  claim.incarnation = second_owner;
+  claim.member_revision = write_member();
+  EXPECT_THAT(connect_trunk(second_owner).send_records(claim), ElementsAre(testing::StartsWith("accepted")));
+}
+
 TEST_F(GatewayTest, RejectsAndCountsSequenceErrors) {
   TrunkPeer owner = connect_trunk(first_owner);
   owner.send_claim(1);

@@ -48,7 +48,7 @@ TEST(Awarded, LoserOfTwoAuctionsInstallsNothing) {
 TEST(Awarded, OrphanCommitFailsIfThePreviousOwnerHasRegisteredAgain) {
   expect_transcript(owner_configuration, {{"record epoch=1 owner=3"},
                                           {"evict id=3"},
-                                          {"award", "propose epoch=2 owner=1, accept->2"},
+                                          {"award", "propose epoch=2 owner=1 no_notice, accept->2"},
                                           {"peer id=3 seed=50"},
                                           {"commit", "decline->2"}});
 }

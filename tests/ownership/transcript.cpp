@@ -50,7 +50,7 @@ class HoldingStore final : public Store {
   void commit_transaction(Transaction transaction, std::function<void(TransactionResult)> handle_result) override {
     if (transaction.writes.empty() || !transaction.writes[0].key.starts_with(bundle_prefix))
       return memory.commit_transaction(std::move(transaction), std::move(handle_result));
-    handle_proposal(*transaction.writes[0].value);
+    handle_proposal(*transaction.writes[0].value, transaction.writes.size() > 1);
     held_commits.emplace_back(std::move(transaction), std::move(handle_result));
   }
   WatchId start_watch(std::string prefix, std::function<void(WatchUpdate)> handle_update) override {
@@ -61,7 +61,7 @@ class HoldingStore final : public Store {
 
   MemoryStore memory;
   bool is_available = true;
-  std::function<void(const std::string& value)> handle_proposal;
+  std::function<void(const std::string& value, bool has_notice)> handle_proposal;
   std::vector<std::pair<Transaction, std::function<void(TransactionResult)>>> held_commits;
 };
 
@@ -398,12 +398,12 @@ class Transcript {
     return message.has_owner_replaced() ? "replaced" : "";
   }
 
-  void record_proposal(const std::string& value) {
+  void record_proposal(const std::string& value, bool has_notice) {
     ledger::BundleRecord record;
     record.ParseFromString(value);
-    add_output(fmt::format("propose epoch={} owner={}{}{}", record.epoch(), record.owner_id(),
-                           record.pending_sessions().empty() ? "" : " pending",
-                           record.is_resigned() ? " resigned" : ""));
+    add_output(fmt::format("propose epoch={} owner={}{}{}{}", record.epoch(), record.owner_id(),
+                           record.pending_sessions().empty() ? "" : " pending", record.is_resigned() ? " resigned" : "",
+                           has_notice ? "" : " no_notice"));
   }
 
   void record_worker_command(const WorkerCommand& command) {

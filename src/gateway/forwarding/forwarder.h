@@ -38,8 +38,9 @@ class Forwarder {
   WriteBounds& get_write_bounds(ShardId shard_id) { return get_shard(shard_id).write_bounds; }
   // Returns false if the shard's WriteBounds do not expect `report`.
   bool apply_position_report(const standby::PositionReport& report);
-  // `prepare_claim` runs before each claim meets the fence, and may apply the bundle's ledger record.
-  void set_claim_hook(std::function<void(ShardId, BundleId)> prepare_claim) {
+  // `prepare_claim` runs before each claim meets the fence, and may apply the bundle's ledger record. It returns false
+  // to refuse the claim.
+  void set_claim_hook(std::function<bool(const trunk::Claim&)> prepare_claim) {
     prepare_claim_ = std::move(prepare_claim);
   }
 
@@ -237,7 +238,7 @@ class Forwarder {
   CorePort& core_port_;
   Counters<GatewayCounter>& counters_;
   PacketCapture& capture_;
-  std::function<void(ShardId, BundleId)> prepare_claim_;
+  std::function<bool(const trunk::Claim&)> prepare_claim_;
   std::function<StreamPathState(StreamId)> read_path_state_ = [](StreamId) { return StreamPathState(); };
   // The time of the latest trunk message or poll.
   TimePoint now_ = distant_past;

@@ -131,8 +131,7 @@ TimePoint Forwarder::get_write_deadline(const Shard& shard) const {
 }
 
 void Forwarder::handle_claim(Shard& shard, GatewayTrunk& trunk, const trunk::Claim& claim) {
-  if (prepare_claim_) prepare_claim_(claim.shard_id, claim.bundle_id);
-  FencedBundle* const bundle = shard.fence.admit_claim(claim);
+  FencedBundle* const bundle = !prepare_claim_ || prepare_claim_(claim) ? shard.fence.admit_claim(claim) : nullptr;
   shard.fence.get_bundle(claim.bundle_id).merge_account(claim.account);
   if (bundle == nullptr) {
     ++counters_[GatewayCounter::claims_rejected];

@@ -135,7 +135,8 @@ TimePoint AcquiringRole::poll() {
     accounts.restore_positions();
     phase_ = Phase::awaiting_barrier;
   }
-  if (phase_ == Phase::awaiting_barrier && shard_.notices->has_barrier(tenure_)) {
+  // The notices and the evictions up to the commit fence every epoch that an earlier holder has fenced.
+  if (phase_ == Phase::awaiting_barrier && shard_.notices->has_barrier(tenure_) && shard_.is_directory_current()) {
     start_notice_delivery();
     // A replica has the addresses, and a claim applies its bundle's notice first.
     phase_ = source_ == ledger::ShardRecord::REPLICA ? Phase::settling : Phase::loading_notices;

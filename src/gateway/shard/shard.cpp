@@ -310,7 +310,11 @@ void Shard::divert_packet(BundleId bundle_id, ByteView packet, TimePoint arrival
   state_.peer_receiver.add_core_packet(bundle_id, packet, arrival_time);
 }
 
-void Shard::prepare_claim(BundleId bundle_id) { state_.notices->deliver_stored_notice(bundle_id); }
+// An earlier holder may have admitted the successor of an evicted owner, which has written no notice.
+bool Shard::prepare_claim(const trunk::Claim& claim) {
+  state_.notices->deliver_stored_notice(claim.bundle_id);
+  return !context_.directory.has_membership_ended(claim.owner_id, static_cast<Revision>(claim.member_revision));
+}
 
 void Shard::handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer) {
   if (auto* holder = std::get_if<HolderRole>(&role_)) return holder->handle_offer(stream_id, stream, offer);

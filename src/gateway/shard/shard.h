@@ -60,7 +60,8 @@ class Shard {
   bool handle_gateway_message(StreamId stream_id, SecureStream& stream, ByteView message);
   void handle_stream_closed(StreamId stream_id);
   void forward_probe(const ForeignProbe& probe);
-  void prepare_claim(BundleId bundle_id);
+  // Returns false if the claim must be refused whatever its epoch.
+  bool prepare_claim(const trunk::Claim& claim);
   TimePoint poll();
 
   [[nodiscard]] std::string_view get_role_name() const;

@@ -31,9 +31,12 @@ void ShardDirectory::apply_group_update(const WatchUpdate& update) {
     server_ids_.clear();
     member_ids_.clear();
     worker_server_ids_.clear();
+    member_revisions_.clear();
+    highest_revision_ = 0;
     is_drained_ = false;
   }
   for (const KeyValue& entry : update.entries) {
+    highest_revision_ = std::max(highest_revision_, entry.revision);
     if (entry.key == make_drain_key(self_id_)) is_drained_ = entry.revision != 0;
     const auto id = static_cast<uint16_t>(parse_key_id(entry.key).value_or(0));
     if (id == 0) continue;
@@ -49,6 +52,7 @@ void ShardDirectory::apply_group_update(const WatchUpdate& update) {
 }
 
 void ShardDirectory::apply_member(ServerId server_id, const KeyValue& entry) {
+  member_revisions_[server_id] = entry.revision;
   server_addresses_.erase(server_id);
   std::erase(server_ids_, server_id);
   std::erase(member_ids_, server_id);
@@ -95,6 +99,11 @@ void ShardDirectory::update_placement() {
     shards_[shard_id].ranking = std::move(ranking);
   }
   ++version_;
+}
+
+bool ShardDirectory::has_membership_ended(ServerId server_id, Revision revision) const {
+  const auto entry = member_revisions_.find(server_id);
+  return revision <= highest_revision_ && revision != (entry == member_revisions_.end() ? 0 : entry->second);
 }
 
 bool ShardDirectory::share_host(GatewayId first_id, GatewayId second_id) const {

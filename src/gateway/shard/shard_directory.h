@@ -43,6 +43,8 @@ class ShardDirectory {
   // Return those servers, and the ones among them that are not evicted, in ascending order.
   [[nodiscard]] const std::vector<ServerId>& get_server_ids() const { return server_ids_; }
   [[nodiscard]] const std::vector<ServerId>& get_member_ids() const { return member_ids_; }
+  // Returns whether the member record that had `revision` is known to have changed since.
+  [[nodiscard]] bool has_membership_ended(ServerId server_id, Revision revision) const;
   [[nodiscard]] bool has_workers(ServerId server_id) const { return worker_server_ids_.contains(server_id); }
 
   // Returns the index of `gateway_id` in the shard's ranking, or its size for an unknown gateway.
@@ -63,6 +65,8 @@ class ShardDirectory {
   std::vector<ServerId> server_ids_;
   std::vector<ServerId> member_ids_;
   std::set<ServerId> worker_server_ids_;
+  std::map<ServerId, Revision> member_revisions_;
+  Revision highest_revision_ = 0;
   // By the index in the key. A pool is never removed or changed.
   std::map<uint32_t, ledger::PoolRecord> pools_;
   std::map<ShardId, Entry> shards_;
