@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <span>
 
 #include "ledger/provisioning.pb.h"
 #include "provisioning/provisioning_keys.h"
@@ -121,17 +122,28 @@ std::optional<int64_t> AddressAllocator::find_release_time(const AddressBinding&
   load_network(address);
   if (bound_addresses_.contains(address)) return std::nullopt;
   // The first candidate is usually unused, which saves reading its neighbours' history.
-  if (examined_networks_.insert(address >> 8).second &&
+  if (!has_all_bindings_ && examined_networks_.insert(address >> 8).second &&
       client_.read_prefixes(binding_history_prefix, {IpAddress::from_ipv4(address).to_string() + "@"}).empty())
     return 0;
-  const auto [times, is_new] = event_times_.try_emplace(address >> 8);
-  if (!is_new) return times->second[address];
+  if (!event_times_.contains(address >> 8)) load_event_times(address);
+  return event_times_[address >> 8][address];
+}
+
+void AddressAllocator::load_event_times(uint32_t ipv4_address) {
+  std::vector<std::string> networks;
+  const auto add_network = [&](uint32_t address) {
+    if (event_times_.try_emplace(address >> 8).second) networks.push_back(format_network(address));
+  };
+  add_network(ipv4_address);
+  // A bulk change takes addresses from all blocks in turn, and would wait a round trip of the ledger for each.
+  for (const Block& block : has_all_bindings_ ? std::span(blocks_) : std::span<Block>())
+    add_network(block.layout.ipv4_prefix.address.to_ipv4() + block.next_offset);
   const size_t start = binding_history_prefix.size();
-  for (const KeyValue& entry : client_.read_prefixes(binding_history_prefix, {format_network(address)})) {
+  for (const KeyValue& entry : client_.read_prefixes(binding_history_prefix, std::move(networks))) {
     if (const auto other = IpAddress::parse(entry.key.substr(start, entry.key.find('@') - start)))
-      times->second[other->to_ipv4()] = parse_ledger_record<provisioning::BindingEvent>(entry).time();
+      event_times_[other->to_ipv4() >> 8][other->to_ipv4()] =
+          parse_ledger_record<provisioning::BindingEvent>(entry).time();
   }
-  return times->second[address];
 }
 
 void AddressAllocator::load_network(uint32_t ipv4_address) {

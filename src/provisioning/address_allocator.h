@@ -78,6 +78,8 @@ class AddressAllocator {
   bool rewind_cursors();
   // Returns the time of the address's latest event, 0 if it has none, and nothing unless the address is free.
   std::optional<int64_t> find_release_time(const AddressBinding& binding);
+  // Reads the history of the /24 network of `ipv4_address`.
+  void load_event_times(uint32_t ipv4_address);
   void load_network(uint32_t ipv4_address);
   [[nodiscard]] AddressBinding make_binding(const Block& block, uint32_t offset) const;
   // Returns false if the address is bound or was proposed.
