@@ -83,6 +83,29 @@ std::string format_geneve_devices(const GroupPlan& plan) {
   return text;
 }
 
+// The routing daemon's own discard routes end with it. The metric is above BIRD's, and is FRR's distance of 255.
+std::string format_discard_unit(const GroupPlan& plan) {
+  std::string commands;
+  for (const IpPrefix& prefix : plan.subscriber_prefixes)
+    commands += fmt::format("ExecStart=ip route replace blackhole {} metric 4278198272\n", prefix.to_string());
+  return fmt::format(
+      R"(# Written by `stackbondctl init`. Without the routing daemon, the subscribers' packets would follow the
+# default route and loop.
+[Unit]
+Description=Discard routes for the subscribers of stackbond
+Wants=network-pre.target
+Before=network-pre.target
+
+[Service]
+Type=oneshot
+ExecStartPre=ip link set lo up
+{}
+[Install]
+WantedBy=multi-user.target
+)",
+      commands);
+}
+
 constexpr const char* router_kernel_settings = R"(net.ipv4.ip_forward = 1
 net.ipv6.conf.all.forwarding = 1
 # Spread the channels of one site over the servers by their ports.
@@ -106,6 +129,7 @@ std::map<std::string, Files> make_router_files(const GroupPlan& plan) {
     Files& files = files_by_router[plan.bgp->routers[index].address.to_string()];
     files = {{"bird.conf", format_router_bird_config(plan, *plan.bgp, index)},
              {"filter.nft", format_router_filter(plan)},
+             {"stackbond-discard.service", format_discard_unit(plan)},
              {"sysctl.conf", std::string(bgp_kernel_settings) + '\n' + router_kernel_settings}};
     if (plan.geneve_device) {
       files["geneve.ip"] = format_geneve_devices(plan);
