@@ -1,6 +1,7 @@
 #include "group/bid_book.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "group/admission_limits.h"
 
@@ -12,6 +13,9 @@ constexpr double local_channel_bonus = 0.01;
 // CPU or buffer utilization limits the headroom only above 75%, or sooner on a nearly empty server.
 constexpr double utilization_weight = 4;
 constexpr double busy_utilization_percent = 100 - 100 / utilization_weight;
+// A server's cells count while it has at most this factor of its share of the bundles, and a few more.
+constexpr double max_share_factor = 1.05;
+constexpr double share_slack_count = 2;
 
 bool lists_shard(const google::protobuf::RepeatedField<uint32_t>& shard_ids, ShardId shard_id) {
   return std::ranges::count(shard_ids, to_underlying(shard_id)) > 0;
@@ -47,6 +51,11 @@ bool BidBook::ensure_fresh_bids(const AuctionCriteria& criteria) {
   std::ranges::for_each(criteria.ingress_ids, ensure_bid);
   ensure_bid(criteria.owner_id);
   ensure_bid(criteria.required_id);
+  if (criteria.requires_cell_bids && directory_.get_active_ids().size() > max_round_size) {
+    const std::vector<ServerId>& cell_ids = directory_.get_cell_ids(criteria.shard_id);
+    for (size_t offset = 0; offset < std::min<size_t>(cell_ids.size(), min_cell_size); ++offset)
+      ensure_bid(cell_ids[(round_ + offset) % cell_ids.size()]);
+  }
   return is_fresh;
 }
 
@@ -113,6 +122,7 @@ std::variant<ServerId, RefusalReason> BidBook::select_winner(const AuctionCriter
   // server_full has a long retry delay, so it requires that no bidder has a slot, not even one that cannot bid yet.
   RefusalReason reason = bids_.empty() ? RefusalReason::timeout : RefusalReason::server_full;
   const ShardLocations& shard = directory_.get_shard_locations(criteria.shard_id);
+  const std::vector<RingLoad> ring_loads = sum_ring_loads(criteria);
   ranking_ = {};
   for (const auto& [server_id, entry] : bids_) {
     const control::Bid& bid = entry.bid;
@@ -127,15 +137,19 @@ std::variant<ServerId, RefusalReason> BidBook::select_winner(const AuctionCriter
       reason = RefusalReason::timeout;
     } else {
       const auto channel_count = static_cast<double>(std::ranges::count(criteria.ingress_ids, server_id));
+      const Member& member = *directory_.find_member(server_id);
+      const bool is_crowded =
+          member.position.has_several_cells() && exceeds_share(entry, ring_loads[member.position.ring_index], criteria);
       const OwnerRank rank =
-          rank_owner({.location = directory_.find_member(server_id)->location,
+          rank_owner({.location = member.location,
                       .seed = bid.seed(),
                       .headroom = compute_headroom(entry, max_bundles, criteria.is_planned()) +
                                   local_channel_bonus * channel_count,
                       .is_demoted = bid.is_demoted(),
                       .is_busy = bid.utilization_percent() > busy_utilization_percent,
                       // The ingress server of a stall report is the only server that the site is known to reach.
-                      .is_proven = criteria.kind == AuctionKind::stall && channel_count > 0},
+                      .is_proven = criteria.kind == AuctionKind::stall && channel_count > 0,
+                      .cell_distance = is_crowded ? UINT32_MAX : get_cell_distance(member.position, shard.position)},
                      shard);
       if (rank.avoids_holder || criteria.kind != AuctionKind::separation) ranking_.add_bid({rank, server_id});
     }
@@ -180,13 +194,40 @@ uint32_t BidBook::get_admission_limit(ServerId server_id) {
   return admission_limits_[server_id];
 }
 
+// The other coordinators see the same bids, so each own award stands for one by each of them.
+double BidBook::count_auctioneers(bool is_planned) const {
+  return static_cast<double>(is_planned ? 1 : std::min(directory_.get_active_ids().size(), max_round_size));
+}
+
+std::vector<BidBook::RingLoad> BidBook::sum_ring_loads(const AuctionCriteria& criteria) const {
+  std::vector<RingLoad> loads;
+  for (const auto& [server_id, entry] : bids_) {
+    const Member* member = directory_.find_member(server_id);
+    if (member == nullptr || !member->position.has_several_cells()) continue;
+    if (member->position.ring_index >= loads.size()) loads.resize(member->position.ring_index + 1);
+    RingLoad& load = loads[member->position.ring_index];
+    // The bundles of a server that cannot take any are about to move to the others.
+    load.bundle_count += entry.bid.bundle_count() + entry.award_count * count_auctioneers(criteria.is_planned());
+    if (server_id != criteria.owner_id && member->is_active() && !entry.bid.is_demoted())
+      load.capacity += entry.bid.max_bundles();
+  }
+  return loads;
+}
+
+bool BidBook::exceeds_share(const Entry& entry, const RingLoad& ring, const AuctionCriteria& criteria) const {
+  // Each coordinator's joins reach a cell by chance, so three standard deviations of them stand for no others'.
+  const double chance_count =
+      criteria.kind == AuctionKind::join ? 3 * std::sqrt(static_cast<double>(entry.award_count) / min_cell_size) : 0;
+  const double bundle_count =
+      entry.bid.bundle_count() + (entry.award_count - chance_count) * count_auctioneers(criteria.is_planned());
+  return (bundle_count - share_slack_count) * ring.capacity >
+         max_share_factor * ring.bundle_count * entry.bid.max_bundles();
+}
+
 double BidBook::compute_headroom(const Entry& entry, uint32_t max_bundles, bool is_planned) const {
-  // The other coordinators see the same bids, so each own award stands for one by each of them.
-  const auto auctioneer_count =
-      static_cast<double>(is_planned ? 1 : std::min(directory_.get_active_ids().size(), max_round_size));
   const double slot_headroom = 1 - static_cast<double>(entry.bid.bundle_count()) / max_bundles;
   const double load_headroom = utilization_weight * (1 - entry.bid.utilization_percent() / 100.0);
-  return std::min(slot_headroom, load_headroom) - entry.award_count * auctioneer_count / max_bundles;
+  return std::min(slot_headroom, load_headroom) - entry.award_count * count_auctioneers(is_planned) / max_bundles;
 }
 
 const control::Bid* BidBook::find_bid(ServerId server_id) const {

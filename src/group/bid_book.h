@@ -33,6 +33,8 @@ struct AuctionCriteria {
   ServerId required_id{};
   // No server of a lower seed can win.
   uint32_t min_seed = 0;
+  // A round that only samples the members must also ask a few of the shard's cell.
+  bool requires_cell_bids = false;
 
   [[nodiscard]] bool is_planned() const { return kind == AuctionKind::planned_move || kind == AuctionKind::separation; }
 };
@@ -81,10 +83,19 @@ class BidBook {
     uint32_t award_count = 0;
   };
 
+  struct RingLoad {
+    double bundle_count = 0;
+    double capacity = 0;
+  };
+
   void open_round();
   void request_bid(ServerId server_id);
   void close_round();
   [[nodiscard]] std::vector<ServerId> sample_members() const;
+  [[nodiscard]] double count_auctioneers(bool is_planned) const;
+  // Returns the sums of the bids, by ServerPosition::ring_index.
+  [[nodiscard]] std::vector<RingLoad> sum_ring_loads(const AuctionCriteria& criteria) const;
+  [[nodiscard]] bool exceeds_share(const Entry& entry, const RingLoad& ring, const AuctionCriteria& criteria) const;
   [[nodiscard]] double compute_headroom(const Entry& entry, uint32_t max_bundles, bool is_planned) const;
 
   ControlContext& context_;

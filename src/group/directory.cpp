@@ -62,7 +62,7 @@ void Directory::handle_update(const WatchUpdate& update) {
       gateway_records_.erase(GatewayId(*id));
     }
   }
-  shard_locations_ = locate_shards(shard_records_, gateway_records_);
+  update_positions();
   active_ids_.clear();
   std::vector<ZoneShare> bidders;
   for (const auto& [server_id, member] : members_) {
@@ -73,6 +73,28 @@ void Directory::handle_update(const WatchUpdate& update) {
   largest_loss_count_ = find_largest_loss(bidders);
   is_loaded_ = true;
   has_changed_ = true;
+}
+
+void Directory::update_positions() {
+  shard_locations_ = locate_shards(shard_records_, gateway_records_);
+  std::map<ServerId, const ledger::MemberRecord*> records;
+  for (const auto& [server_id, member] : members_) records[server_id] = &member.record;
+  for (const auto& [server_id, position] : compute_server_positions(records))
+    members_.at(server_id).position = position;
+  cell_ids_.clear();
+}
+
+const std::vector<ServerId>& Directory::get_cell_ids(ShardId shard_id) const {
+  const auto [entry, is_new] = cell_ids_.try_emplace(shard_id);
+  if (!is_new) return entry->second;
+  const ShardLocations& shard = get_shard_locations(shard_id);
+  for (const auto& [server_id, member] : members_) {
+    if (member.is_active() && member.seed && member.location.zone == shard.holder.zone &&
+        get_cell_distance(member.position, shard.position) == 0) {
+      entry->second.push_back(server_id);
+    }
+  }
+  return entry->second;
 }
 
 const ShardLocations& Directory::get_shard_locations(ShardId shard_id) const {

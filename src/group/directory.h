@@ -23,6 +23,7 @@ struct Member {
   // Nothing for a forward-only server.
   std::optional<uint32_t> seed;
   Location location;
+  ServerPosition position;
 
   [[nodiscard]] bool is_active() const { return !record.is_evicted(); }
   [[nodiscard]] Incarnation get_incarnation() const { return Incarnation{record.incarnation()}; }
@@ -50,6 +51,8 @@ class Directory {
   // Returns the trunk address of each shard's holder.
   [[nodiscard]] const std::map<ShardId, SocketAddress>& get_shard_addresses() const { return shard_addresses_; }
   [[nodiscard]] const ShardLocations& get_shard_locations(ShardId shard_id) const;
+  // Returns the active servers of the shard's cell in its holder's zone, without the forward-only ones.
+  [[nodiscard]] const std::vector<ServerId>& get_cell_ids(ShardId shard_id) const;
   // Returns the address of each thread of each registered gateway.
   [[nodiscard]] std::set<SocketAddress> list_gateway_threads() const;
   // Returns the number of members, evicted or not, that are not forward-only.
@@ -78,6 +81,7 @@ class Directory {
  private:
   void handle_update(const WatchUpdate& update);
   void apply_member(ServerId server_id, const KeyValue& entry);
+  void update_positions();
   void apply_maintenance(const KeyValue& entry);
   void apply_profiles(const WatchUpdate& update);
   void apply_shard(ShardId shard_id, const KeyValue& entry);
@@ -89,6 +93,8 @@ class Directory {
   std::map<GatewayId, ledger::GatewayRecord> gateway_records_;
   // Derived from the two maps above.
   std::map<ShardId, ShardLocations> shard_locations_;
+  // Filled on demand.
+  mutable std::map<ShardId, std::vector<ServerId>> cell_ids_;
   std::set<ServerId> drained_ids_;
   Rebalance rebalance_;
   SettingsCopy settings_;

@@ -28,8 +28,10 @@ std::map<ShardId, ShardLocations> locate_shards(const std::map<ShardId, ledger::
   std::map<uint32_t, Location> gateway_locations;
   for (const auto& [gateway_id, record] : gateways) gateway_locations[to_underlying(gateway_id)] = get_location(record);
   std::map<ShardId, ShardLocations> locations;
-  for (const auto& [shard_id, record] : shards)
-    locations[shard_id] = {gateway_locations[record.holder_id()], gateway_locations[record.standby_id()]};
+  for (const auto& [shard_id, position] : compute_shard_positions(shards, gateways)) {
+    const ledger::ShardRecord& record = shards.at(shard_id);
+    locations[shard_id] = {gateway_locations[record.holder_id()], gateway_locations[record.standby_id()], position};
+  }
   return locations;
 }
 
@@ -53,6 +55,7 @@ OwnerRank rank_owner(const OwnerCandidate& candidate, const ShardLocations& shar
           .has_spare_resources = !candidate.is_busy,
           .shares_holder_zone = candidate.location.zone == shard.holder.zone,
           .avoids_standby = separation == Separation::other_host,
+          .cell_proximity = -int64_t{candidate.cell_distance},
           .headroom = candidate.headroom};
 }
 

@@ -10,6 +10,7 @@
 #include "base/address.h"
 #include "base/counters.h"
 #include "base/ids.h"
+#include "group/cells.h"
 #include "ledger/records.pb.h"
 
 namespace stackbond {
@@ -30,6 +31,7 @@ bool is_same_host(const Location& first, const Location& second);
 struct ShardLocations {
   Location holder;
   Location standby;
+  ShardPosition position;
 };
 
 std::map<ShardId, ShardLocations> locate_shards(const std::map<ShardId, ledger::ShardRecord>& shards,
@@ -53,6 +55,8 @@ struct OwnerCandidate {
   bool is_busy = false;
   // The bundle is stalled, and its site is known to reach this server.
   bool is_proven = false;
+  // From get_cell_distance(), or the maximum for a server that already has more than its share of the bundles.
+  uint32_t cell_distance = 0;
 };
 
 // The highest rank wins. The fields are in descending order of weight.
@@ -66,6 +70,8 @@ struct OwnerRank {
   // The downstream bytes then cross no link between zones.
   bool shares_holder_zone = false;
   bool avoids_standby = false;
+  // What a cell cannot take goes to its neighbours, which adds the fewest trunks.
+  int64_t cell_proximity = 0;
   double headroom = 0;
 
   friend auto operator<=>(const OwnerRank&, const OwnerRank&) = default;

@@ -153,49 +153,96 @@ TimePoint BundleMover::start_refill_move() {
   if (context_.now < next_refill_time_) return next_refill_time_;
   BidBook& bid_book = environment_.bid_book;
   if (!bid_book.ensure_fresh_bids({.kind = AuctionKind::separation})) return bid_book.get_round_deadline();
-  std::map<ServerId, const control::Bid*> bids;
-  for (const ServerId server_id : directory_.get_active_ids()) {
-    if (const control::Bid* bid = bid_book.find_bid(server_id)) bids[server_id] = bid;
+  std::set<ShardId> shard_ids;
+  for (const auto& [bundle_id, bundle] : ownership_.get_bundles()) {
+    if (is_refill_candidate(bundle_id, bundle)) shard_ids.insert(bundle.get_shard_id());
   }
-  const std::vector<ServerId> destination_ids =
-      list_refill_destinations(bids, context_.self_id, /*is_running=*/deficit_count_ >= refill_check_count);
-  deficit_count_ = destination_ids.empty() ? 0 : std::min(deficit_count_ + 1, refill_check_count);
-  const bool has_started =
-      deficit_count_ == refill_check_count &&
-      std::ranges::any_of(destination_ids, [this](ServerId id) { return try_start_refill_move(id); });
+  std::erase_if(shard_ids, [this](ShardId shard_id) { return !trunks_.is_steady(shard_id); });
+  std::vector<ShardId> stray_ids;
+  std::ranges::copy_if(shard_ids, std::back_inserter(stray_ids), [this](ShardId shard_id) {
+    return !std::ranges::binary_search(directory_.get_cell_ids(shard_id), context_.self_id);
+  });
+  AuctionCriteria criteria{.kind = AuctionKind::separation, .requires_cell_bids = !stray_ids.empty()};
+  if (!stray_ids.empty()) criteria.shard_id = stray_ids[stray_index_ % stray_ids.size()];
+  if (!bid_book.ensure_fresh_bids(criteria)) return bid_book.get_round_deadline();
+  const auto try_start = std::bind_front(&BundleMover::try_start_refill_move, this);
+  const bool has_started = std::ranges::any_of(plan_refills(shard_ids), try_start) ||
+                           std::ranges::any_of(plan_returns(stray_ids), try_start);
+  if (!has_started && return_count_ != 1) ++stray_index_;
   return next_refill_time_ = context_.now + (has_started ? refill_move_interval : refill_check_interval);
 }
 
+std::map<ServerId, const control::Bid*> BundleMover::collect_bids() const {
+  std::map<ServerId, const control::Bid*> bids;
+  for (const ServerId server_id : directory_.get_active_ids()) {
+    if (const control::Bid* bid = environment_.bid_book.find_bid(server_id)) bids[server_id] = bid;
+  }
+  return bids;
+}
+
+std::vector<BundleMover::Refill> BundleMover::plan_refills(const std::set<ShardId>& shard_ids) {
+  const std::vector<ServerId> destination_ids =
+      list_refill_destinations(collect_bids(), context_.self_id, /*is_running=*/deficit_count_ >= refill_check_count);
+  deficit_count_ = destination_ids.empty() ? 0 : std::min(deficit_count_ + 1, refill_check_count);
+  if (deficit_count_ < refill_check_count) return {};
+  std::vector<Refill> refills;
+  for (const ServerId destination_id : destination_ids) {
+    for (const ShardId shard_id : shard_ids) refills.push_back({destination_id, shard_id});
+  }
+  std::ranges::stable_sort(refills, {}, [this](const Refill& refill) {
+    return measure_cell_distance(refill.destination_id, refill.shard_id) -
+           measure_cell_distance(context_.self_id, refill.shard_id);
+  });
+  return refills;
+}
+
+std::vector<BundleMover::Refill> BundleMover::plan_returns(std::span<const ShardId> stray_ids) {
+  std::vector<Refill> returns;
+  const std::map<ServerId, const control::Bid*> all_bids = collect_bids();
+  for (const ShardId shard_id : stray_ids) {
+    // Each zone has the load of its own gateways.
+    std::map<ServerId, const control::Bid*> bids = all_bids;
+    std::erase_if(bids, [&](const auto& entry) {
+      const std::string& zone = directory_.find_member(entry.first)->location.zone;
+      return zone != options_.zone && zone != directory_.get_shard_locations(shard_id).holder.zone;
+    });
+    for (const ServerId server_id : list_return_destinations(bids, context_.self_id, directory_.get_cell_ids(shard_id)))
+      returns.push_back({server_id, shard_id});
+  }
+  return_count_ = returns.empty() ? 0 : std::min(return_count_ + 1, refill_check_count);
+  if (return_count_ < refill_check_count) returns.clear();
+  return returns;
+}
+
 // The destination must suit the bundle's gateways as well as this server does, or the next auction would differ.
-bool BundleMover::try_start_refill_move(ServerId destination_id) {
-  const auto rank_server = [this](ServerId server_id, ShardId shard_id) {
+bool BundleMover::try_start_refill_move(const Refill& refill) {
+  const auto rank_server = [&](ServerId server_id) {
     return rank_owner({.location = directory_.find_member(server_id)->location},
-                      directory_.get_shard_locations(shard_id));
+                      directory_.get_shard_locations(refill.shard_id));
   };
-  std::set<ShardId> shard_ids;
-  for (const auto& [shard_id, address] : directory_.get_shard_addresses()) {
-    if (trunks_.is_steady(shard_id) && rank_server(destination_id, shard_id) >= rank_server(context_.self_id, shard_id))
-      shard_ids.insert(shard_id);
-  }
-  for (const auto& [bundle_id, bundle] : ownership_.get_bundles()) {
-    if (shard_ids.empty()) break;
-    if (!shard_ids.contains(bundle.get_shard_id()) || !bundle.is_settled() || moves_.contains(bundle_id) ||
-        is_held_after_stall(bundle)) {
-      continue;
-    }
-    AuctionCriteria criteria{.kind = AuctionKind::separation,
-                             .shard_id = bundle.get_shard_id(),
-                             .owner_id = context_.self_id,
-                             .required_id = destination_id};
-    Auction auction(environment_, bundle_id, max_award_count);
-    auction.select_winner(criteria);
-    if (auction.get_state() == AuctionState::reserved) {
-      start_move(bundle, bundle_id, std::move(auction), std::move(criteria));
-      return true;
-    }
-    shard_ids.erase(bundle.get_shard_id());
-  }
-  return false;
+  if (rank_server(refill.destination_id) < rank_server(context_.self_id)) return false;
+  const auto& bundles = ownership_.get_bundles();
+  const auto entry = std::ranges::find_if(bundles, [&](const auto& other) {
+    return other.second.get_shard_id() == refill.shard_id && is_refill_candidate(other.first, other.second);
+  });
+  AuctionCriteria criteria{.kind = AuctionKind::separation,
+                           .shard_id = refill.shard_id,
+                           .owner_id = context_.self_id,
+                           .required_id = refill.destination_id};
+  Auction auction(environment_, entry->first, max_award_count);
+  auction.select_winner(criteria);
+  if (auction.get_state() != AuctionState::reserved) return false;
+  start_move(entry->second, entry->first, std::move(auction), std::move(criteria));
+  return true;
+}
+
+bool BundleMover::is_refill_candidate(BundleId bundle_id, const BundleLifecycle& bundle) const {
+  return bundle.is_settled() && !moves_.contains(bundle_id) && !is_held_after_stall(bundle);
+}
+
+int64_t BundleMover::measure_cell_distance(ServerId server_id, ShardId shard_id) const {
+  return get_cell_distance(directory_.find_member(server_id)->position,
+                           directory_.get_shard_locations(shard_id).position);
 }
 
 void BundleMover::list_candidates() {
@@ -206,11 +253,12 @@ void BundleMover::list_candidates() {
   if (purpose_ != Purpose::rebalance) return;
   const Member* destination = directory_.find_member(transfers_.front().destination_id);
   if (destination == nullptr) return candidates_.clear();
-  // plan_rebalance() relies on this order.
+  // plan_rebalance() relies on this order, apart from the cells.
   std::ranges::stable_sort(candidates_, {}, [&](const Candidate& candidate) {
     const Separation separation =
         get_separation(destination->location, directory_.get_shard_locations(candidate.shard_id));
-    return std::pair(-static_cast<int>(separation), candidate.shard_id);
+    return std::tuple(-static_cast<int>(separation),
+                      measure_cell_distance(transfers_.front().destination_id, candidate.shard_id), candidate.shard_id);
   });
 }
 
@@ -277,7 +325,7 @@ void BundleMover::cancel_move(BundleId bundle_id) {
   spdlog::debug("cancelled a planned move: bundle_id={}", to_underlying(bundle_id));
   ownership_.cancel_move(bundle_id);
   next_start_time_ = context_.now + retry_delay;
-  deficit_count_ = 0;
+  deficit_count_ = return_count_ = 0;
   next_refill_time_ = context_.now + refill_check_interval;
   if (purpose_ != Purpose::separation) return;
   candidates_.clear();

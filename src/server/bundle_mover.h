@@ -39,7 +39,8 @@ class BundleMover {
   //   drain       All bundles move.
   //   rebalance   The first of transfers_ is served.
   //   separation  The bundles move whose holder runs on this host.
-  // While none of them has work, a refill moves bundles slowly to the servers that own less than their share.
+  // While none of them has work, a refill moves bundles slowly to the servers that own less than their share, or
+  // else back into their cells.
   enum class Purpose { drain, rebalance, separation };
 
   struct Move {
@@ -70,10 +71,21 @@ class BundleMover {
     bool lacks_winner = false;
   };
 
+  struct Refill {
+    ServerId destination_id{};
+    ShardId shard_id{};
+  };
+
   void update_local_shards();
   TimePoint start_moves(bool is_draining);
   TimePoint start_refill_move();
-  [[nodiscard]] bool try_start_refill_move(ServerId destination_id);
+  [[nodiscard]] std::map<ServerId, const control::Bid*> collect_bids() const;
+  // Both return the best moves first.
+  [[nodiscard]] std::vector<Refill> plan_refills(const std::set<ShardId>& shard_ids);
+  [[nodiscard]] std::vector<Refill> plan_returns(std::span<const ShardId> stray_ids);
+  [[nodiscard]] bool try_start_refill_move(const Refill& refill);
+  [[nodiscard]] bool is_refill_candidate(BundleId bundle_id, const BundleLifecycle& bundle) const;
+  [[nodiscard]] int64_t measure_cell_distance(ServerId server_id, ShardId shard_id) const;
   void list_candidates();
   [[nodiscard]] bool is_separation_due(const BundleLifecycle& bundle) const;
   [[nodiscard]] bool is_held_after_stall(const BundleLifecycle& bundle) const;
@@ -106,6 +118,10 @@ class BundleMover {
   Duration separation_backoff_{};
   // The consecutive checks at which a peer has had too few bundles.
   int deficit_count_ = 0;
+  // The same for a cell that has had room for a bundle of this server.
+  int return_count_ = 0;
+  // Selects the shard whose cell is asked for bids.
+  size_t stray_index_ = 0;
   TimePoint next_refill_time_ = distant_past;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <vector>
 
 #include "base/ids.h"
@@ -16,5 +17,10 @@ inline constexpr uint32_t min_refill_deficit = 8;
 // it continue to a small one. The result is empty while any bidder is overloaded.
 std::vector<ServerId> list_refill_destinations(const std::map<ServerId, const control::Bid*>& bids, ServerId self_id,
                                                bool is_running);
+
+// Returns the servers of `cell_ids` to which `self_id` may return a bundle of their cell, the emptiest first. Both ends
+// stay so near their shares that no refill undoes the move.
+std::vector<ServerId> list_return_destinations(const std::map<ServerId, const control::Bid*>& bids, ServerId self_id,
+                                               std::span<const ServerId> cell_ids);
 
 }  // namespace stackbond
