@@ -81,8 +81,11 @@ class CorePort {
   }
   // The kernel drops the earlier writes with a deadline that still wait in front of the deadline filter.
   virtual void cancel_waiting_writes() {}
-  // Rises whenever the deadline filter drops a packet whose result was `written`.
+  // Rises whenever the host may have dropped a packet whose result was `written`.
   [[nodiscard]] virtual uint64_t get_silent_drop_count() const { return 0; }
+  // That count includes every drop before a request once the check with the returned number has finished.
+  virtual uint64_t request_drop_check() { return 0; }
+  [[nodiscard]] virtual bool is_drop_check_finished(uint64_t /*check_number*/) const { return true; }
   // A secret that identifies the probes of this port. Without one, the port passes every probe.
   [[nodiscard]] virtual std::optional<uint64_t> find_probe_token() const { return std::nullopt; }
   [[nodiscard]] virtual uint32_t get_router_count() const { return 1; }

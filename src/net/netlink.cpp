@@ -1,6 +1,7 @@
 #include "net/netlink.h"
 
 #include <linux/ethtool.h>
+#include <linux/gen_stats.h>
 #include <linux/neighbour.h>
 #include <linux/pkt_sched.h>
 #include <linux/sockios.h>
@@ -61,8 +62,10 @@ std::vector<Qdisc> list_qdiscs() {
   std::vector<Qdisc> qdiscs;
   read_netlink_dump(NETLINK_ROUTE, request, "cannot list the qdiscs", [&](const nlmsghdr* message) {
     const auto& header = get_header<tcmsg>(message);
+    gnet_stats_queue statistics{};
+    read_attribute(find_attribute(find_attribute<tcmsg>(message, TCA_STATS2), TCA_STATS_QUEUE), statistics);
     qdiscs.push_back({static_cast<unsigned>(header.tcm_ifindex), header.tcm_parent, header.tcm_handle,
-                      read_string_attribute(find_attribute<tcmsg>(message, TCA_KIND))});
+                      read_string_attribute(find_attribute<tcmsg>(message, TCA_KIND)), statistics.drops});
   });
   return qdiscs;
 }

@@ -21,6 +21,8 @@ struct Qdisc {
   uint32_t parent = 0;
   uint32_t handle = 0;
   std::string kind;
+  // Includes the drops of its children.
+  uint32_t drop_count = 0;
 };
 
 struct NetworkDevice {

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include <atomic>
-#include <filesystem>
 #include <thread>
 
 #include "gateway/daemon/core_address_watcher.h"
@@ -28,6 +27,19 @@ class IpLinkTest : public CoreNetworkTest {
       write_packet(make_udp_packet("100.64.0.2:7", "198.18.0.1:9", 100), {.path_index = path_index});
       return !receiver.receive_batch(socket).empty();
     }));
+  }
+
+  // It is full after two packets of 1,000 bytes. The host's own small packets still have room.
+  void add_full_qdisc() const {
+    lab::run_checked_command({"sh", "-c", "tc qdisc add dev eth0 root tbf rate 8bit burst 1900 limit 1900"}, &gateway_);
+  }
+
+  uint64_t read_checked_drop_count() {
+    CoreInterface& port = ports_->get_port(0);
+    const uint64_t check_number = port.request_drop_check();
+    EventLoop loop;
+    EXPECT_TRUE(run_until(loop, [&] { return port.is_drop_check_finished(check_number); }));
+    return port.get_silent_drop_count();
   }
 };
 
@@ -162,16 +174,15 @@ TEST_F(IpLinkTest, ReplacesAQdiscThatDropsAcceptedPackets) {
   run_tc(fmt::format("-s qdisc show dev eth0 root | grep -q 'dropped {},'", failed_count));
 }
 
-// A known issue. A kernel with net.core.qdisc_max_burst reports success whenever it enqueues the packets of several
-// CPUs in one step.
-TEST_F(IpLinkTest, KernelHidesDropsOfAContendedQdisc) {
+// A kernel with net.core.qdisc_max_burst reports success whenever it enqueues the packets of several CPUs in one step.
+TEST_F(IpLinkTest, FindsTheUnreportedDropsOfAContendedQdisc) {
+  add_full_qdisc();
   open_ports(make_config(LinkKind::ip));
-  lab::run_checked_command({"sh", "-c", "tc qdisc add dev eth0 root tbf rate 8bit burst 1600 limit 1600"}, &gateway_);
   const Bytes packet = make_udp_packet("100.64.0.2:7", "198.18.0.1:9", 1000);
   // The bucket and the queue have room for one packet each.
   constexpr int max_accepted_count = 2;
   std::atomic<int> written_count = 0;
-  const TimePoint deadline = read_monotonic_clock() + 10s;
+  const TimePoint deadline = read_monotonic_clock() + 2s;
   const auto write_packets = [&](size_t thread_index) {
     while (written_count <= max_accepted_count && read_monotonic_clock() < deadline)
       written_count += write_packet(packet, {}, thread_index) == WriteResult::written ? 1 : 0;
@@ -179,8 +190,19 @@ TEST_F(IpLinkTest, KernelHidesDropsOfAContendedQdisc) {
   std::jthread other_writer(write_packets, 1);
   write_packets(0);
   other_writer.join();
-  EXPECT_EQ(written_count > max_accepted_count, std::filesystem::exists("/proc/sys/net/core/qdisc_max_burst"))
-      << "If it is fixed, expect false and remove its documented row.";
+  EXPECT_TRUE(written_count <= max_accepted_count || read_checked_drop_count() > 0) << written_count;
+}
+
+TEST_F(IpLinkTest, CountsADropAsSilentOnlyIfNoWriteHasReportedIt) {
+  add_full_qdisc();
+  open_ports(make_config(LinkKind::ip));
+  const Bytes packet = make_udp_packet("100.64.0.2:7", "198.18.0.1:9", 1000);
+  for (const size_t thread_index : {0, 0, 0}) write_packet(packet, {}, thread_index);
+  EXPECT_EQ(write_packet(packet, {}, 1), WriteResult::failed);
+  EXPECT_EQ(read_checked_drop_count(), 0);
+  lab::run_command({"ping", "-c1", "-W0.01", "-s1000", "10.1.0.1"}, &gateway_);
+  EXPECT_EQ(read_checked_drop_count(), 1);
+  EXPECT_EQ(read_checked_drop_count(), 1);
 }
 
 TEST_F(IpLinkTest, ReportsARemovedFilterAndStopsWriting) {

@@ -52,6 +52,22 @@ TEST_F(ConfirmationTest, PacketThatWaitsInTheKernelBeyondItsDeadlineIsNotConfirm
   EXPECT_EQ(count_unconfirmed(), 1);
 }
 
+TEST_F(ConfirmationTest, ProbeConfirmsOnlyAfterTheDropCheck) {
+  for (const uint64_t drop_count : {0, 1}) {
+    const SequenceNumber settled_below = owned_[1].settled_below;
+    core_.max_check_number = core_.requested_check_number;
+    send_upstream(1);
+    run_for(500ms);
+    EXPECT_EQ(core_.received[1].size(), settled_below + 1);
+    EXPECT_EQ(owned_[1].settled_below, settled_below);
+    core_.silent_drop_count += drop_count;
+    core_.max_check_number = UINT64_MAX;
+    run_for(100ms);
+    expect_conservation();
+    EXPECT_EQ(count_unconfirmed(), drop_count);
+  }
+}
+
 TEST_F(ConfirmationTest, PacketsBehindAPassedDeadlineAreWrittenInOrderUnderTheNextLease) {
   claim_bundle(2, second_shard);
   for (const int accepted_count : {0, 1, 4, 9}) {

@@ -37,6 +37,8 @@ class ForwarderTest : public testing::Test {
       }
     }
     [[nodiscard]] uint64_t get_silent_drop_count() const override { return silent_drop_count; }
+    uint64_t request_drop_check() override { return ++requested_check_number; }
+    [[nodiscard]] bool is_drop_check_finished(uint64_t number) const override { return number <= max_check_number; }
     void cancel_waiting_writes() override { ++cancellation_count; }
     void set_packet_rate_limit(BundleId /*bundle_id*/, uint32_t packet_rate) override { rate_limit = packet_rate; }
     void set_owner_share(BundleId id, uint32_t packet_rate) override { owner_shares[to_underlying(id)] = packet_rate; }
@@ -47,6 +49,9 @@ class ForwarderTest : public testing::Test {
     // When the writes reach the deadline filter, which drops them without a report.
     TimePoint filter_time = distant_past;
     uint64_t silent_drop_count = 0;
+    // A later drop check does not finish.
+    uint64_t max_check_number = UINT64_MAX;
+    uint64_t requested_check_number = 0;
     // The deadline passes after so many more packets.
     std::optional<int> accepted_count;
     std::optional<uint32_t> failed_router;

@@ -45,6 +45,13 @@ class CoreLink {
     const std::scoped_lock lock(mutex_);
     return silent_drop_cause_;
   }
+  // See DeviceGuard::get_monitored_indexes(). Only the caller of refresh_state() may call it.
+  [[nodiscard]] std::set<unsigned> list_monitored_indexes() const {
+    std::set<unsigned> indexes;
+    for (const DeviceGuard& guard : device_guards_)
+      indexes.insert(guard.get_monitored_indexes().begin(), guard.get_monitored_indexes().end());
+    return indexes;
+  }
   // Returns whether a packet that the deadline filter drops has the result `failed`.
   [[nodiscard]] virtual bool reports_filter_drops() const { return false; }
   // Returns the index of the core_thread whose deadline applies to `thread_index`.

@@ -12,6 +12,7 @@
 #include "gateway/daemon/carrier_monitor.h"
 #include "gateway/daemon/core_link.h"
 #include "gateway/daemon/destination_table.h"
+#include "gateway/daemon/qdisc_monitor.h"
 #include "net/bpf/ring_reader.h"
 #include "net/native_address.h"
 #include "net/netlink.h"
@@ -54,6 +55,7 @@ struct CorePortSet::State {
   State(const CorePortConfig& config, size_t thread_count, FileDescriptor inherited)
       : programs(thread_count, config.ring_size, config.max_bundle_count, get_geneve_peer(config)),
         destinations(programs, thread_count),
+        qdiscs(thread_count),
         link(std::visit(
             [&](const auto& value) { return open_core_link(value, programs, thread_count, std::move(inherited)); },
             config.link)) {}
@@ -77,8 +79,13 @@ struct CorePortSet::State {
     ++policy_version;
   }
 
-  void refresh_state() {
+  void refresh_link() {
     link->refresh_state();
+    qdiscs.set_devices(link->list_monitored_indexes());
+  }
+
+  void refresh_state() {
+    refresh_link();
     pollfd notifications{.fd = interface_monitor.get_descriptor(), .events = POLLIN};
     if (poll(&notifications, 1, 0) <= 0) return;
     interface_monitor.discard_notifications();
@@ -102,6 +109,7 @@ struct CorePortSet::State {
 
   CorePrograms programs;
   DestinationTable destinations;
+  QdiscMonitor qdiscs;
   std::unique_ptr<CoreLink> link;
   InterfaceMonitor interface_monitor;
   std::vector<std::unique_ptr<Port>> ports;
@@ -150,7 +158,12 @@ class CorePortSet::Port final : public CoreInterface {
     }
     // A write that may be dropped silently would count as delivered. The probes fail too, so the shards move.
     if (output_.empty() || state_.has_link_error || state_.link->may_drop_silently()) return;
-    if (read_monotonic_clock() < options.deadline) state_.link->write_packets(thread_index_, output_, options);
+    if (read_monotonic_clock() < options.deadline) {
+      state_.qdiscs.record_write(thread_index_, [&] {
+        state_.link->write_packets(thread_index_, output_, options);
+        return std::ranges::count(output_, WriteResult::failed, &CorePacket::result);
+      });
+    }
     if (std::ranges::count(output_, WriteResult::written, &CorePacket::result) > 0) {
       int& count = unfiltered_write_counts_[options.path_index % unfiltered_write_counts_.size()];
       const uint64_t previous_count = std::exchange(filtered_count_, read_filtered_count());
@@ -165,9 +178,13 @@ class CorePortSet::Port final : public CoreInterface {
     ++std::atomic_ref(state_.programs.get_thread(thread_index_).write_generation);
   }
   [[nodiscard]] uint64_t get_silent_drop_count() const override {
-    if (state_.link->reports_filter_drops()) return 0;
-    return std::atomic_ref(state_.programs.get_thread(state_.link->get_deadline_index(thread_index_)).expired_count)
-        .load();
+    core_thread& thread = state_.programs.get_thread(state_.link->get_deadline_index(thread_index_));
+    return state_.qdiscs.get_failed_check_count() +
+           (state_.link->reports_filter_drops() ? 0 : std::atomic_ref(thread.expired_count).load());
+  }
+  uint64_t request_drop_check() override { return state_.qdiscs.request_drop_check(); }
+  [[nodiscard]] bool is_drop_check_finished(uint64_t check_number) const override {
+    return state_.qdiscs.is_drop_check_finished(check_number);
   }
   [[nodiscard]] std::optional<uint64_t> find_probe_token() const override {
     return state_.programs.get_probe_token(thread_index_);
@@ -350,7 +367,7 @@ CorePortSet::CorePortSet(const CorePortConfig& config, size_t thread_count, File
   for (size_t index = 0; index < thread_count; ++index) {
     state_->ports.push_back(std::make_unique<Port>(*state_, index, config.ring_size));
   }
-  state_->link->refresh_state();
+  state_->refresh_link();
 }
 
 void CorePortSet::start_receiving() {

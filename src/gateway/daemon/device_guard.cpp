@@ -18,6 +18,8 @@ const Kinds queueless_qdisc_kinds{"noqueue", "noop", "clsact", "ingress"};
 // These refuse a packet when it arrives, and return the error to the sender. `red` and `sfb` return none.
 const Kinds tail_drop_qdisc_kinds{"pfifo_fast", "pfifo", "bfifo", "fq",  "mq",  "mqprio", "multiq",
                                   "prio",       "htb",   "hfsc",  "tbf", "drr", "ets",    "qfq"};
+// Each sender enqueues its own packet into these, and so learns of its drop.
+const Kinds lockless_qdisc_kinds{"pfifo_fast", "mq", "mqprio"};
 // These drop at the head of a queue. `cake` does too, but it is also a shaper, which an operator may rely on.
 const Kinds replaceable_qdisc_kinds{"fq_codel", "codel", "sfq", "hhf", "pfifo_head_drop"};
 // These return the result of their lower device. A bridge, a team and a tunnel always return success.
@@ -45,6 +47,17 @@ bool has_queueing_qdisc(const NetworkDevice& device, const std::vector<Qdisc>& q
   return std::ranges::any_of(qdiscs, [&](const Qdisc& qdisc) {
     return qdisc.interface_index == device.index && !has_kind(queueless_qdisc_kinds, qdisc.kind);
   });
+}
+
+std::set<unsigned> list_monitored_indexes(const std::vector<const NetworkDevice*>& stack,
+                                          const std::vector<Qdisc>& qdiscs) {
+  std::set<unsigned> indexes;
+  for (const NetworkDevice* device : stack) indexes.insert(device->index);
+  const bool has_lock = std::ranges::any_of(qdiscs, [&](const Qdisc& qdisc) {
+    return indexes.contains(qdisc.interface_index) && !has_kind(queueless_qdisc_kinds, qdisc.kind) &&
+           !has_kind(lockless_qdisc_kinds, qdisc.kind);
+  });
+  return has_lock ? indexes : std::set<unsigned>();
 }
 
 }  // namespace
@@ -79,7 +92,9 @@ const std::string& DeviceGuard::check_devices() {
     const unsigned interface_index = if_nametoindex(device_name_.c_str());
     const std::vector<NetworkDevice> devices = list_network_devices();
     std::vector<Qdisc> qdiscs = list_qdiscs();
-    for (const NetworkDevice* device : list_device_stack(devices, interface_index)) correct_device(*device, qdiscs);
+    const std::vector<const NetworkDevice*> stack = list_device_stack(devices, interface_index);
+    for (const NetworkDevice* device : stack) correct_device(*device, qdiscs);
+    monitored_indexes_ = list_monitored_indexes(stack, qdiscs);
     const std::string cause = find_silent_drop_cause(devices, qdiscs, interface_index);
     if (std::exchange(silent_drop_cause_, cause) != cause && !cause.empty())
       spdlog::error("the core path counts as down, because the gateway {}", cause);

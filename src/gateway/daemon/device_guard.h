@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "base/time.h"
@@ -22,6 +23,8 @@ class DeviceGuard {
   // Call it periodically. Returns the latest result of find_silent_drop_cause(). It may wait for the kernel's RTNL
   // lock, and logs an error instead of throwing it.
   const std::string& check_devices();
+  // Returns the devices for a QdiscMonitor: all, unless none has a qdisc with a lock.
+  [[nodiscard]] const std::set<unsigned>& get_monitored_indexes() const { return monitored_indexes_; }
 
  private:
   void correct_device(const NetworkDevice& device, std::vector<Qdisc>& qdiscs);
@@ -31,6 +34,7 @@ class DeviceGuard {
   Netlink netlink_;
   TimePoint next_check_time_ = distant_past;
   std::string silent_drop_cause_;
+  std::set<unsigned> monitored_indexes_;
   std::string logged_error_;
 };
 

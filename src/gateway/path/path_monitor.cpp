@@ -7,6 +7,8 @@ namespace {
 constexpr size_t max_pending_prefix_count = 64;
 // Per poll. Anybody can send a probe.
 constexpr size_t max_foreign_probe_count = 1024;
+// A further return counts as lost.
+constexpr size_t max_unchecked_return_count = 1024;
 // A forwarded probe may be this many rounds later than one that has returned directly.
 constexpr uint64_t max_reordering_round_count = failure_round_count;
 
@@ -96,7 +98,11 @@ void PathMonitor::handle_forwarded_probe(const ForeignProbe& probe) {
 void PathMonitor::record_return(ShardId shard_id, const ProbeLabel& label, bool is_forwarded) {
   if (get_path_number(label) >= paths_.size()) return;
   RouterPath& path = paths_[get_path_number(label)];
-  if (label.kind == ProbeKind::confirmation) return upstream_.record_return(label, core_port_.get_silent_drop_count());
+  if (label.kind == ProbeKind::confirmation) {
+    if (unchecked_returns_.size() < max_unchecked_return_count)
+      unchecked_returns_.emplace_back(label, core_port_.request_drop_check());
+    return apply_checked_returns();
+  }
   if (label.kind == ProbeKind::sweep || label.kind == ProbeKind::sweep_control) return path.record_return(label, 0);
   if (label.kind == ProbeKind::prefix) {
     for (auto entry = prefix_probes_.lower_bound({shard_id, {}});
@@ -118,7 +124,15 @@ void PathMonitor::record_return(ShardId shard_id, const ProbeLabel& label, bool 
   has_default_router_return_ = has_default_router_return_ || !path.lacks_default_route();
 }
 
+void PathMonitor::apply_checked_returns() {
+  auto entry = unchecked_returns_.begin();
+  for (; entry != unchecked_returns_.end() && core_port_.is_drop_check_finished(entry->second); ++entry)
+    upstream_.record_return(entry->first, core_port_.get_silent_drop_count());
+  unchecked_returns_.erase(unchecked_returns_.begin(), entry);
+}
+
 TimePoint PathMonitor::poll(TimePoint now) {
+  apply_checked_returns();
   if (std::exchange(has_any_router_return_, false)) any_router_return_time_ = now;
   if (std::exchange(has_default_router_return_, false)) last_return_time_ = now;
   const bool is_round_due = now >= next_round_time_;
@@ -130,7 +144,8 @@ TimePoint PathMonitor::poll(TimePoint now) {
   }
   upstream_.poll(now);
   write_prefix_probes(now);
-  if (!std::exchange(has_new_return_, false) && !is_round_due && !has_shard_change) return next_round_time_;
+  const TimePoint deadline = std::min(next_round_time_, unchecked_returns_.empty() ? no_deadline : now + 1ms);
+  if (!std::exchange(has_new_return_, false) && !is_round_due && !has_shard_change) return deadline;
   const uint64_t loss_age =
       std::min(rounds_.get_round() - returned_round_ + max_reordering_round_count, ProbeRounds::max_age - 1);
   for (; counted_round_ + loss_age <= rounds_.get_round(); ++counted_round_) {
@@ -141,7 +156,7 @@ TimePoint PathMonitor::poll(TimePoint now) {
     shard.find_gaps(loss_age);
   }
   update_qualities();
-  return next_round_time_;
+  return deadline;
 }
 
 void PathMonitor::start_round(TimePoint now) {

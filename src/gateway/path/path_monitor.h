@@ -79,6 +79,7 @@ class PathMonitor {
 
  private:
   void record_return(ShardId shard_id, const ProbeLabel& label, bool is_forwarded);
+  void apply_checked_returns();
   void measure_round_trip(const ProbeLabel& label, size_t packet_index);
   void start_round(TimePoint now);
   void select_primary_targets();
@@ -95,6 +96,8 @@ class PathMonitor {
   // Indexed by get_path_number().
   std::vector<RouterPath> paths_;
   UpstreamPath upstream_{paths_, writer_};
+  // The confirmation probes that have returned, each with the number of the core port's drop check that it waits for.
+  std::vector<std::pair<ProbeLabel, uint64_t>> unchecked_returns_;
   std::map<ShardId, ShardProbes> shards_;
   std::map<std::pair<ShardId, BundleId>, PrefixProbes> prefix_probes_;
   uint64_t next_prefix_sequence_ = 0;

@@ -17,7 +17,7 @@ uint64_t UpstreamPath::request_probe(bool is_ipv4) {
   return 2 * confirmers_[uses_ipv4].request_probe() + (uses_ipv4 ? 1 : 0);
 }
 
-// A packet meets the deadline filter before its probe does, so the count includes it when that probe returns.
+// A packet meets the deadline filter and the qdisc before its probe does, so the count includes its drop.
 void UpstreamPath::record_return(const ProbeLabel& label, uint64_t silent_drop_count) {
   if (std::exchange(silent_drop_count_, silent_drop_count) != silent_drop_count) {
     for (WriteConfirmer& confirmer : confirmers_) confirmer.reject_pending_probes();

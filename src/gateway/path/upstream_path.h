@@ -15,7 +15,7 @@ class UpstreamPath {
 
   // See WriteConfirmer::request_probe().
   uint64_t request_probe(bool is_ipv4);
-  // `silent_drop_count` is that of the core port now.
+  // `silent_drop_count` is that of the core port, after a check that began after the probe's return.
   void record_return(const ProbeLabel& label, uint64_t silent_drop_count);
   // Call it at the start of each round, before poll().
   void advance_round();
