@@ -89,16 +89,11 @@ void write_ecn(uint8_t ecn, MutableByteView packet) {
 
 OffloadedPacket::OffloadedPacket(ByteView buffer, size_t segment_size, uint8_t ecn)
     : packet_(remove_padding(buffer)), ecn_(buffer.size() >= ipv4_header_size ? ecn : 0) {
-  const bool has_transport_header = parse_headers();
-  const size_t payload_size = packet_.size() - header_size_;
-  segment_size_ = segment_size > 0 ? segment_size : payload_size;
-  if (!has_transport_header) {
-    packet_count_ = segment_size > 0 ? 0 : 1;
-  } else {
-    if (payload_size > segment_size_) packet_count_ = (payload_size + segment_size_ - 1) / segment_size_;
-    needs_checksum_ = segment_size > 0;
-  }
-  needs_change_ = segment_size > 0 || ecn_ > 0;
+  needs_checksum_ = segment_size > 0;
+  segment_size_ = needs_checksum_ ? segment_size : packet_.size();
+  if (!needs_checksum_) return;
+  packet_count_ =
+      parse_headers() ? std::max<size_t>((packet_.size() - header_size_ + segment_size - 1) / segment_size, 1) : 0;
 }
 
 bool OffloadedPacket::parse_headers() {

@@ -17,7 +17,7 @@ class OffloadedPacket {
   OffloadedPacket(ByteView buffer, size_t segment_size, uint8_t ecn);
 
   // Returns the buffer without padding if it needs no change, and otherwise an empty view.
-  [[nodiscard]] ByteView get_unchanged_packet() const { return needs_change_ ? ByteView() : packet_; }
+  [[nodiscard]] ByteView get_unchanged_packet() const { return needs_checksum_ || ecn_ > 0 ? ByteView() : packet_; }
   // Returns 0 for a buffer of several packets that are neither TCP nor UDP, directly or inside IP-in-IP or GRE.
   [[nodiscard]] size_t get_packet_count() const { return packet_count_; }
   [[nodiscard]] size_t get_packet_size(size_t index) const {
@@ -48,7 +48,6 @@ class OffloadedPacket {
   size_t segment_size_ = 0;
   size_t packet_count_ = 1;
   bool needs_checksum_ = false;
-  bool needs_change_ = false;
 };
 
 }  // namespace stackbond

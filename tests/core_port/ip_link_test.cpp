@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <netinet/ip.h>
 
 #include <atomic>
 #include <thread>
@@ -27,6 +28,16 @@ class IpLinkTest : public CoreNetworkTest {
       write_packet(make_udp_packet("100.64.0.2:7", "198.18.0.1:9", 100), {.path_index = path_index});
       return !receiver.receive_batch(socket).empty();
     }));
+  }
+
+  std::vector<WriteResult> write_batch(const std::vector<Bytes>& packets, const WriteOptions& options = {}) {
+    std::vector<CorePacket> batch;
+    batch.reserve(packets.size());
+    for (const Bytes& packet : packets) batch.push_back({.bundle_id = BundleId{1}, .packet = packet});
+    ports_->get_port(0).write_packets(batch, options);
+    std::vector<WriteResult> results(batch.size());
+    std::ranges::transform(batch, results.begin(), &CorePacket::result);
+    return results;
   }
 
   // It is full after two packets of 1,000 bytes. The host's own small packets still have room.
@@ -59,6 +70,60 @@ TEST_F(IpLinkTest, SelectsTheRouterByThePathIndexAndReceivesFromBoth) {
     sender.send_datagram({.remote = parse_address("100.64.0.2:7")}, Bytes(1));
     sender.flush();
     EXPECT_EQ(read_packets(1).size(), 1);
+  }
+}
+
+TEST_F(IpLinkTest, WritesABatchOfBothFamiliesInOrder) {
+  open_ports(make_config(LinkKind::ip));
+  ports_->get_port(0).add_destination(parse_prefix("2001:db8:0:3::/64"), BundleId{1});
+  SeededRandom random(7);
+  std::vector<Bytes> expected;
+  while (expected.size() < 300) {
+    const uint64_t bits = random.generate_uint64();
+    const size_t size = bits % 3 == 0 ? 48 : 48 + bits % (max_packet_size - 47);
+    const auto value = static_cast<uint8_t>(expected.size());
+    expected.push_back(bits >> 63 == 0 ? make_udp_packet("100.64.0.3:7", "100.64.0.2:7", size, value)
+                                       : make_udp_packet("[2001:db8:0:2::1]:7", "[2001:db8:0:3::1]:7", size, value));
+  }
+  // After a packet with IPv4 options, the kernel cannot shrink its buffer to the next one.
+  expected[0] = make_udp_packet("100.64.0.3:7", "100.64.0.2:7", 100, IPOPT_NOOP);
+  std::fill(&expected[0][ipv4_header_size], &expected[0][60], IPOPT_NOOP);
+  expected[0][0] = 0x4f;
+  boost::endian::store_big_u16(&expected[0][ipv4_checksum_offset], 0);
+  complete_checksum(MutableByteView(expected[0]).first(60), ipv4_checksum_offset);
+  EXPECT_THAT(write_batch(expected), testing::Each(WriteResult::written));
+  const std::vector<Bytes> received = read_packets(expected.size());
+  ASSERT_EQ(received.size(), expected.size());
+  // The router has changed the hop limit and the header checksum.
+  for (size_t index = 0; index < expected.size(); ++index)
+    EXPECT_THAT(ByteView(received[index]).subspan(12),
+                testing::ElementsAreArray(ByteView(expected[index]).subspan(12)));
+}
+
+TEST_F(IpLinkTest, ReportsEachPacketOfABatchThatTheQdiscRefuses) {
+  add_full_qdisc();
+  open_ports(make_config(LinkKind::ip));
+  std::vector<Bytes> packets;
+  for (const size_t size : {1000, 1000, 1000, 100, 1000})
+    packets.push_back(make_udp_packet("100.64.0.2:7", "198.18.0.1:9", size));
+  using enum WriteResult;
+  EXPECT_THAT(write_batch(packets), testing::ElementsAre(written, written, failed, written, failed));
+  EXPECT_EQ(read_checked_drop_count(), 0);
+}
+
+TEST_F(IpLinkTest, DeadlineEndsABatchBetweenTwoPackets) {
+  open_ports(make_config(LinkKind::ip));
+  const std::vector<Bytes> packets(1000, make_udp_packet("100.64.0.3:7", "100.64.0.2:7", 100));
+  const Bytes last_packet = make_udp_packet("100.64.0.3:7", "100.64.0.2:7", 101);
+  bool has_ended_inside_a_batch = false;
+  for (Duration timeout = 100us; !has_ended_inside_a_batch; timeout += 10us) {
+    ASSERT_LT(timeout, 10ms);
+    const std::vector<WriteResult> results = write_batch(packets, {read_monotonic_clock() + timeout});
+    const auto count = static_cast<size_t>(std::ranges::count(results, WriteResult::written));
+    EXPECT_THAT(std::span(results).subspan(count), testing::Each(WriteResult::expired));
+    write_packet(last_packet);
+    EXPECT_THAT(read_packets(count + 1).at(count), testing::SizeIs(last_packet.size()));
+    has_ended_inside_a_batch = count % max_batch_frame_count > 1 && count < packets.size();
   }
 }
 

@@ -12,7 +12,7 @@
 #include "gateway/daemon/core_port_config.h"
 #include "gateway/daemon/core_programs.h"
 #include "gateway/daemon/device_guard.h"
-#include "gateway/daemon/segmentation_device.h"
+#include "gateway/daemon/segmentation_devices.h"
 #include "gateway/daemon/tc_filter.h"
 #include "net/route_query.h"
 
@@ -64,7 +64,7 @@ class CoreLink {
   virtual void refresh_state() {
     for (const TcFilter& filter : filters_) filter.check_attachment();
     check_devices();
-    if (segmentation_device_) segmentation_device_->check_state();
+    if (segmentation_devices_) segmentation_devices_->check_state();
     std::vector<IpAddress> routers = query_.list_default_routers();
     has_lost_default_route_ = routers.empty() && !default_routers_.empty();
     if (!routers.empty()) default_routers_ = std::move(routers);
@@ -75,7 +75,7 @@ class CoreLink {
   // Returns the routers of the latest IPv4 default route that BIRD has installed.
   [[nodiscard]] const std::vector<IpAddress>& get_default_routers() const { return default_routers_; }
   // Call it before receive_frame or receive_tun is attached.
-  void open_segmentation_device(const CorePrograms& programs) { segmentation_device_.emplace(programs); }
+  void open_segmentation_devices(const CorePrograms& programs) { segmentation_devices_.emplace(programs); }
   void attach_filter(const std::string& device_name, TcFilter::Hook hook, uint32_t handle, int program_descriptor,
                      TcFilter::NeighbourQueues neighbour_queues = TcFilter::NeighbourQueues::keep) {
     filters_.emplace_back(device_name, hook, handle, program_descriptor, neighbour_queues);
@@ -92,7 +92,7 @@ class CoreLink {
     silent_drop_cause_ = cause;
   }
 
-  std::optional<SegmentationDevice> segmentation_device_;
+  std::optional<SegmentationDevices> segmentation_devices_;
   std::deque<TcFilter> filters_;
   std::set<unsigned> interface_indexes_;
   std::deque<DeviceGuard> device_guards_;

@@ -12,6 +12,10 @@ enum {
   max_core_slot_count = 1 << 22,
   max_core_reserved_count = 1 << 16,
   core_probe_port = 4707,
+  // The budget of a NAPI poll. Software interrupts wait during a batch.
+  max_batch_frame_count = 64,
+  max_frame_packet_size = 1500,
+  reserved_filter_bit_count = 4096,
 };
 
 static const __u64 core_probe_marker = 0x9d536270726f6265;
@@ -51,33 +55,52 @@ static inline __attribute__((always_inline)) __u32 get_address_slot_index(__u32 
   return (address + (__u32)((__u64)block_hash * slot_count >> 32)) & (slot_count - 1);
 }
 
+// Returns the bit of a reserved address in `reserved_filter`. The arguments are its halves in host byte order.
+static inline __attribute__((always_inline)) __u64 get_reserved_filter_index(__u64 upper_half, __u64 lower_half) {
+  return (upper_half ^ lower_half) * 0x9e3779b97f4a7c15 >> 52;
+}
+
 // A Geneve datagram's transmit time is its deadline divided by this. It is thus in the past, and no qdisc waits for it.
 // The lowest bits are replaced by those of core_thread::write_generation, which shortens the deadline by up to 0.2 ms.
 enum { transmit_time_divisor = 2, write_generation_mask = 0xffff };
 
 struct core_thread {
+  // The first cache line is for upstream packets, which the thread's own CPU handles.
   // CLOCK_MONOTONIC.
   __u64 deadline_ns;
+  // The packets that the deadline filter has judged by `deadline_ns`. Concurrent increments may be lost.
+  __u64 filtered_count;
+  // The filter drops the Geneve datagrams with a deadline that were written with another value.
+  __u64 write_generation;
+  // The packets that the filter has dropped, for either reason.
+  __u64 expired_count;
+  // Unless it is 0, the filter sends this many of the thread's frames in place of the next packet, which is a copy of
+  // the first. It can stop early, and sets the next two: how many it has sent, and a bit for each that was refused.
+  __u64 frame_count;
+  __u64 sent_frame_count;
+  __u64 refused_frames;
+  __u64 upstream_padding;
+
   // The latest tick of the coarse clock at which the ring had a short backlog.
   __u64 short_backlog_time_ns;
   // The interval of each bundle's packets at the fair share of this thread, or 0 without a limit.
   __u32 share_interval_ns;
   // A bundle that has not used its share may send the packets of this time at once.
   __u32 share_burst_ns;
-  // The packets that the deadline filter has judged by `deadline_ns`. Concurrent increments may be lost.
-  __u64 filtered_count;
-  // The filter drops the Geneve datagrams with a deadline that were written with another value.
-  __u64 write_generation;
   // Polices the probes of other gateways, like core_slot::next_time_ns.
   __u64 next_probe_time_ns;
-  // The packets that the filter has dropped, for either reason.
-  __u64 expired_count;
-  __u64 padding;
   // Geneve datagrams that are malformed or come from another address. Only thread 0 has any.
   __u64 rejected_count;
   __u64 has_drops;
   // One bit for each slot whose counts may not be 0.
-  __u64 dropping_slots[max_core_slot_count / 64 + 6];
+  __u64 dropping_slots[max_core_slot_count / 64 + 3];
+};
+
+// An upstream packet of a batch. The last two fields are the end of its Ethernet frame.
+struct __attribute__((aligned(64))) core_frame {
+  __u16 packet_size;
+  __be16 ether_type;
+  __u8 packet[max_frame_packet_size];
 };
 
 // Precedes each IP packet in a ring.

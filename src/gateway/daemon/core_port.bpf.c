@@ -1,6 +1,6 @@
 // The kernel's side of every core port. It polices downstream packets and copies them into the ring of their thread, on
-// the CPU that has them in its cache, and drops upstream packets whose deadline has passed. It must pass the verifier
-// of Linux 6.1, and may call no GPL-only helper.
+// the CPU that has them in its cache. It sends batches of upstream packets, and drops those whose deadline has passed.
+// It must pass the verifier of Linux 6.1, and may call no GPL-only helper.
 
 // clang-format off
 #include <linux/bpf.h>
@@ -39,11 +39,20 @@ static const __u64 ipv4_mapped_prefix = 0xffff00000000;
 enum { max_segment_size = 0x1fff, max_batch_datagram_count = 128, group_datagram_count = 16 };
 enum { vlan_id_mask = 0xfff };
 enum { ecn_not_capable, ecn_capable_1, ecn_capable_0, ecn_congested };
-// `assigned` means a bundle's packet that is not taken yet. `foreign` means a reserved address, an address outside the
-// pools that no bundle has, or a malformed packet.
-enum verdict { verdict_taken, verdict_assigned, verdict_multicast, verdict_unassigned, verdict_foreign };
+// `offloaded` and `tcp_aggregate` mean a bundle's packet that is not taken yet. `foreign` means a reserved address, an
+// address outside the pools that no bundle has, or a malformed packet.
+enum verdict {
+  verdict_taken,
+  verdict_offloaded,
+  verdict_tcp_aggregate,
+  verdict_multicast,
+  verdict_unassigned,
+  verdict_foreign
+};
 // The flags of steer_packet(). The two lowest bits are the ECN field of an outer header.
-enum { outer_ecn_mask = 3, flag_lookup_only = 4 };
+enum { outer_ecn_mask = 3, flag_lookup_only = 4, flag_redirected = 8 };
+// Results of the kernel's dev_queue_xmit() for a packet that a qdisc or the device has accepted.
+enum { transmit_success = 0, transmit_congested = 2 };
 
 // The gateway sets these before it loads the programs.
 const volatile __u32 thread_count = 1;
@@ -53,8 +62,11 @@ const volatile __u32 slot_count = 1;
 const volatile __u64 first_probe_token = 0;
 // An IPv4 address is in the first word.
 const volatile __be32 geneve_peer[4] = {};
-// The device that runs sb_receive_segment(). It is created after the programs.
+// The devices that run sb_receive_segment() and sb_receive_tcp(). They are created after the programs.
 __u32 segmentation_interface_index = 0;
+__u32 tcp_interface_index = 0;
+// A Bloom filter of every address that `reserved` has had. It spares most packets that lookup.
+__u64 reserved_filter[reserved_filter_bit_count / 64] = {};
 
 // One for each thread's packets, and then one for each thread's probes. Those pass the backlog, because an overloaded
 // gateway has not lost its path.
@@ -79,6 +91,14 @@ struct {
   __type(key, __u32);
   __type(value, struct core_slot);
 } slots SEC(".maps");
+
+// max_batch_frame_count for each thread.
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(map_flags, BPF_F_MMAPABLE);
+  __type(key, __u32);
+  __type(value, struct core_frame);
+} frames SEC(".maps");
 
 // By the hash of a flow: the time until which its packets have used the rate of a sparse flow, with further bits of the
 // hash in flow_tag_mask. Only bundles with a limited share use it. A collision makes a flow sparse.
@@ -253,7 +273,8 @@ static __always_inline int is_reserved_destination(const union ip_header* header
   } else {
     __builtin_memcpy(address, &header->ipv6.daddr, sizeof address);
   }
-  return bpf_map_lookup_elem(&reserved, address) != 0;
+  const __u64 index = get_reserved_filter_index(bpf_be64_to_cpu(address[0]), bpf_be64_to_cpu(address[1]));
+  return (reserved_filter[index / 64] >> index % 64 & 1) && bpf_map_lookup_elem(&reserved, address) != 0;
 }
 
 // Returns each bundle's packet interval, or 0 without congestion. A query reads the cache line for which all receiving
@@ -307,6 +328,12 @@ static __always_inline int admit_to_share(struct core_slot* slot, __u64 burst, _
   return 1;
 }
 
+static __always_inline int is_tcp_aggregate(const union ip_header* header, __u32 size, __u32 segment_size) {
+  const int is_tcp = header->ipv4.version == 4 ? header->ipv4.protocol == IPPROTO_TCP && header->ipv4.ihl == 5
+                                               : header->ipv6.nexthdr == IPPROTO_TCP;
+  return is_tcp && segment_size > 0 && segment_size <= max_segment_size && size <= max_record_size;
+}
+
 // Takes the IP packet of `size` bytes at `offset`, if it is a probe or belongs to a bundle. With flag_lookup_only it
 // takes only a probe.
 __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, __u32 segment_size, __u32 flags) {
@@ -346,9 +373,9 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
   const __u32 count = count_segments(packet, size, segment_size);
   if (flags & flag_lookup_only) {
     __sync_fetch_and_add(&slot->redirected_count, count);
-    return verdict_assigned;
+    return is_tcp_aggregate(&header, size, segment_size) ? verdict_tcp_aggregate : verdict_offloaded;
   }
-  slot->redirected_count = 0;
+  if (flags & flag_redirected) slot->redirected_count = 0;
   __sync_fetch_and_add(&slot->arrived_count, count);
 
   void* ring = find_element(&rings, thread_index);
@@ -380,17 +407,46 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
   return verdict_taken;
 }
 
-// Only the kernel knows whether a checksum is partial, and how it has coalesced packets. It completes and segments a
-// bundle's packet on the way to a device without offloads, on this CPU and before the next packet.
-static __always_inline int select_packet(struct __sk_buff* packet, __u32 offset) {
-  return steer_packet(packet, offset, packet->len - offset, packet->gso_size, flag_lookup_only);
+// No helper returns the state of a checksum, so this excludes the other three. The query succeeds for
+// CHECKSUM_UNNECESSARY, and the update for CHECKSUM_COMPLETE. An increment turns CHECKSUM_NONE into the former.
+static __always_inline int has_partial_checksum(struct __sk_buff* packet) {
+  if (bpf_csum_level(packet, BPF_CSUM_LEVEL_QUERY) >= 0 || bpf_csum_update(packet, 0) >= 0) return 0;
+  bpf_csum_level(packet, BPF_CSUM_LEVEL_INC);
+  if (bpf_csum_level(packet, BPF_CSUM_LEVEL_QUERY) < 0) return 1;
+  bpf_csum_level(packet, BPF_CSUM_LEVEL_DEC);
+  return 0;
 }
 
-// The transmit filter of that device. The result of 0 frees the packet.
-SEC("socket")
-int sb_receive_segment(struct __sk_buff* packet) {
-  if (steer_packet(packet, 0, packet->len, packet->gso_size, 0) >= verdict_unassigned) count_unassigned(1);
+// Takes a packet that is as it would be on the wire. Only the kernel knows where a partial checksum starts, and how it
+// has coalesced packets. It undoes what a device cannot offload, on this CPU and before the next packet.
+static __always_inline int select_packet(struct __sk_buff* packet, __u32 offset) {
+  const __u32 segment_size = packet->gso_size;
+  const __u32 flags = segment_size > 0 || has_partial_checksum(packet) ? flag_lookup_only : 0;
+  return steer_packet(packet, offset, packet->len - offset, segment_size, flags);
+}
+
+static __always_inline int redirect_packet(int verdict) {
+  return bpf_redirect(verdict == verdict_tcp_aggregate ? tcp_interface_index : segmentation_interface_index, 0);
+}
+
+// The result of 0 frees the packet.
+static __always_inline int take_redirected_packet(struct __sk_buff* packet, __u32 segment_size) {
+  if (steer_packet(packet, 0, packet->len, segment_size, flag_redirected) >= verdict_unassigned)
+    count_unassigned(count_segments(packet, packet->len, segment_size));
   return 0;
+}
+
+// The transmit filter of the device without offloads.
+SEC("socket")
+int sb_receive_segment(struct __sk_buff* packet) { return take_redirected_packet(packet, 0); }
+
+// The transmit filter of the device with plain TCP segmentation, which the thread does. The kernel splits an aggregate
+// that needs more, such as a fixed IPv4 identification. Its segments lack their checksums, so each counts as an
+// aggregate of one.
+SEC("socket")
+int sb_receive_tcp(struct __sk_buff* packet) {
+  const __u32 segment_size = packet->gso_size;
+  return take_redirected_packet(packet, segment_size > 0 ? segment_size : max_segment_size);
 }
 
 // At the ingress of an interface toward a router. The host keeps its own traffic.
@@ -403,9 +459,9 @@ int sb_receive_frame(struct __sk_buff* packet) {
   }
   const __u32 size = packet->len - ETH_HLEN;
   const int verdict = select_packet(packet, ETH_HLEN);
-  if (verdict == verdict_assigned) {
+  if (verdict == verdict_offloaded || verdict == verdict_tcp_aggregate) {
     bpf_skb_vlan_pop(packet);
-    return bpf_redirect(segmentation_interface_index, 0);
+    return redirect_packet(verdict);
   }
   if (verdict == verdict_unassigned) count_unassigned(count_segments(packet, size, packet->gso_size));
   return verdict == verdict_taken || verdict == verdict_unassigned ? TC_ACT_STOLEN : TC_ACT_UNSPEC;
@@ -427,7 +483,7 @@ int sb_receive_probe(struct __sk_buff* packet) {
 SEC("tc")
 int sb_receive_tun(struct __sk_buff* packet) {
   const int verdict = select_packet(packet, 0);
-  if (verdict == verdict_assigned) return bpf_redirect(segmentation_interface_index, 0);
+  if (verdict == verdict_offloaded || verdict == verdict_tcp_aggregate) return redirect_packet(verdict);
   if (verdict >= verdict_unassigned) count_unassigned(count_segments(packet, packet->len, packet->gso_size));
   return TC_ACT_STOLEN;
 }
@@ -527,10 +583,36 @@ static __always_inline int check_deadline(struct core_thread* thread) {
   return bpf_ktime_get_ns() < thread->deadline_ns ? TC_ACT_UNSPEC : drop_expired_packet(thread);
 }
 
+// Replaces everything behind the Ethernet addresses. Returns 0 after an error.
+static __always_inline int load_frame(struct __sk_buff* packet, const struct core_frame* frame) {
+  // The verifier must see that the size is not 0.
+  __u64 last_index = (__u64)frame->packet_size - 1;
+  barrier_var(last_index);
+  if (last_index >= max_frame_packet_size) return 0;
+  const __u32 frame_size = ETH_HLEN + last_index + 1;
+  return (packet->protocol == frame->ether_type || bpf_skb_change_proto(packet, frame->ether_type, 0) == 0) &&
+         (packet->len == frame_size || bpf_skb_change_tail(packet, frame_size, 0) == 0) &&
+         bpf_skb_store_bytes(packet, 2 * ETH_ALEN, &frame->ether_type, sizeof frame->ether_type + last_index + 1,
+                             BPF_F_INVALIDATE_HASH) == 0;
+}
+
+// Returns 0 if the batch ends before the frame `index`. A clone has no socket, so it passes sb_deadline() unchanged.
+__noinline int send_frame(struct __sk_buff* packet, __u32 thread_index, __u32 index) {
+  struct core_thread* thread = find_element(&threads, thread_index);
+  if (!thread || index >= thread->frame_count) return 0;
+  const struct core_frame* frame = find_element(&frames, thread_index * max_batch_frame_count + index);
+  if (!frame || (index > 0 && !load_frame(packet, frame)) || bpf_ktime_get_ns() >= thread->deadline_ns) return 0;
+  const long result = bpf_clone_redirect(packet, packet->ifindex, 0);
+  if (result != transmit_success && result != transmit_congested) thread->refused_frames |= 1ULL << index % 64;
+  thread->sent_frame_count = index + 1;
+  return 1;
+}
+
 // At the egress of an interface toward the core.
 SEC("tc")
 int sb_deadline(struct __sk_buff* packet) {
   const __u64 cookie = bpf_get_socket_cookie(packet);
+  if (cookie == 0) return TC_ACT_UNSPEC;
   const __u32* thread_index = bpf_map_lookup_elem(&writers, &cookie);
   if (!thread_index) return TC_ACT_UNSPEC;
   // Linux derives the priority from IP_TOS. A qdisc with bands would then reorder a bundle's packets and the probes.
@@ -538,6 +620,13 @@ int sb_deadline(struct __sk_buff* packet) {
   struct core_thread* thread = find_element(&threads, *thread_index);
   if (!thread) return TC_ACT_SHOT;
   const int verdict = check_deadline(thread);
+  if (thread->frame_count > 0) {
+#pragma unroll
+    for (__u32 index = 0; index < max_batch_frame_count; ++index) {
+      if (!send_frame(packet, *thread_index, index)) break;
+    }
+    return thread->sent_frame_count > 0 ? TC_ACT_STOLEN : TC_ACT_SHOT;
+  }
   // A Geneve datagram can wait for the neighbour's address, while later writes raise the thread's deadline.
   const __u64 transmit_time = packet->tstamp;
   if (transmit_time == 0) return verdict;

@@ -28,6 +28,8 @@ static_assert(CorePortSet::max_thread_count == max_core_thread_count);
 constexpr Duration link_refresh_interval = 100ms;
 // Two batches stay in the L1 cache.
 constexpr size_t read_batch_size = size_t{8} << 10;
+// Of one iteration. The next one will hardly find the ring empty.
+constexpr size_t min_busy_backlog_size = size_t{8} << 10;
 // With receive packet steering, the filter of a TUN device may run after a write has returned.
 constexpr int max_unfiltered_write_count = 2;
 
@@ -231,6 +233,7 @@ class CorePortSet::Port final : public CoreInterface {
   bool read_packets(size_t max_count, const BatchHandler& handle_batch) override {
     size_t count = 0;
     ByteView next_bytes;
+    const bool is_busy = ring_.get_backlog_size() >= min_busy_backlog_size;
     const auto flush_input = [&] {
       if (!input_.empty()) handle_batch(input_, std::exchange(next_bytes, {}));
       count += input_.size();
@@ -249,7 +252,8 @@ class CorePortSet::Port final : public CoreInterface {
         });
         flush_input();
       }
-      ring.release_batch();
+      // A busy thread is about to poll again, and needs no wake-up.
+      is_busy ? ring.release_batch_and_keep_polling() : ring.release_batch();
       return has_more;
     };
     if (!is_filter_bypassed()) return read_ring(probe_ring_) || read_ring(ring_);

@@ -19,6 +19,7 @@ namespace {
 static_assert(core_probe_port == path_probe_port && core_probe_marker == path_probe_marker);
 static_assert(sizeof(core_thread) % 64 == 0 && sizeof(core_slot) == 64 && sizeof(ring_record) == 16);
 
+static_assert(max_frame_packet_size == max_packet_size);
 static_assert(max_core_slot_count == max_gateway_bundle_count + 1);
 
 // A table that is mostly free lets nearly every IPv4 address have the slot that it prefers.
@@ -72,6 +73,7 @@ CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, uint32_t max
   object_->rodata->first_probe_token = first_probe_token_;
   std::memcpy(object_->rodata->geneve_peer, geneve_peer.get_bytes().data(), geneve_peer.get_bytes().size());
   bpf_map__set_max_entries(object_->maps.threads, static_cast<uint32_t>(thread_count));
+  bpf_map__set_max_entries(object_->maps.frames, static_cast<uint32_t>(thread_count * max_batch_frame_count));
   bpf_map__set_inner_map_fd(object_->maps.rings, rings_.at(0).get());
   // Its verification takes the longest.
   bpf_program__set_autoload(object_->progs.sb_receive_geneve, geneve_peer != IpAddress{});
@@ -87,13 +89,15 @@ CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, uint32_t max
   constexpr int protection = PROT_READ | PROT_WRITE;
   threads_ = map_bpf_memory(bpf_map__fd(object_->maps.threads), 0, thread_count * sizeof(core_thread), protection);
   slots_ = map_bpf_memory(bpf_map__fd(object_->maps.slots), 0, slot_count_ * sizeof(core_slot), protection);
+  frames_ = map_bpf_memory(bpf_map__fd(object_->maps.frames), 0,
+                           thread_count * max_batch_frame_count * sizeof(core_frame), protection);
 }
 
 int CorePrograms::get_program_descriptor(CoreProgram program) const {
   const auto& programs = object_->progs;
   return bpf_program__fd(std::array{programs.sb_receive_frame, programs.sb_receive_tun, programs.sb_receive_segment,
-                                    programs.sb_receive_geneve, programs.sb_receive_probe, programs.sb_deadline,
-                                    programs.sb_deadline_tun}
+                                    programs.sb_receive_tcp, programs.sb_receive_geneve, programs.sb_receive_probe,
+                                    programs.sb_deadline, programs.sb_deadline_tun}
                              .at(static_cast<size_t>(program)));
 }
 
@@ -141,13 +145,16 @@ void CorePrograms::erase_prefix(const IpPrefix& prefix) const {
 void CorePrograms::set_reserved(const IpAddress& address, bool is_reserved) const {
   const int descriptor = bpf_map__fd(object_->maps.reserved);
   const uint8_t value = 0;
+  const uint64_t bit_index = get_reserved_filter_index(address.get_word(0), address.get_word(1));
+  std::atomic_ref(object_->bss->reserved_filter[bit_index / 64]) |= uint64_t{1} << bit_index % 64;
   check_bpf_call(is_reserved ? bpf_map_update_elem(descriptor, address.bytes.data(), &value, BPF_ANY)
                              : bpf_map_delete_elem(descriptor, address.bytes.data()),
                  "cannot update the reserved address " + address.to_string());
 }
 
-void CorePrograms::set_segmentation_interface(unsigned interface_index) const {
-  object_->bss->segmentation_interface_index = interface_index;
+void CorePrograms::set_segmentation_interfaces(unsigned plain_index, unsigned tcp_index) const {
+  object_->bss->segmentation_interface_index = plain_index;
+  object_->bss->tcp_interface_index = tcp_index;
 }
 
 }  // namespace stackbond

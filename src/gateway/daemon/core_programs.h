@@ -19,6 +19,7 @@ enum class CoreProgram : uint8_t {
   receive_frame,
   receive_tun,
   receive_segment,
+  receive_tcp,
   receive_geneve,
   receive_probe,
   deadline,
@@ -41,6 +42,9 @@ class CorePrograms {
   }
   [[nodiscard]] uint64_t get_probe_token(size_t thread_index) const { return first_probe_token_ + thread_index; }
   [[nodiscard]] core_thread& get_thread(size_t index) const { return static_cast<core_thread*>(threads_.get())[index]; }
+  [[nodiscard]] std::span<core_frame> get_frames(size_t thread_index) const {
+    return {static_cast<core_frame*>(frames_.get()) + thread_index * max_batch_frame_count, max_batch_frame_count};
+  }
   [[nodiscard]] int get_slot_descriptor() const;
   [[nodiscard]] uint32_t get_slot_count() const { return slot_count_; }
   [[nodiscard]] core_slot& get_slot(size_t index) const { return static_cast<core_slot*>(slots_.get())[index]; }
@@ -59,7 +63,7 @@ class CorePrograms {
   // No pool or bundle captures the packets for a reserved address. Throws std::system_error.
   void set_reserved(const IpAddress& address, bool is_reserved) const;
   // Call it before receive_frame or receive_tun is attached.
-  void set_segmentation_interface(unsigned interface_index) const;
+  void set_segmentation_interfaces(unsigned plain_index, unsigned tcp_index) const;
 
  private:
   uint32_t slot_count_;
@@ -70,6 +74,7 @@ class CorePrograms {
   std::unique_ptr<core_port_bpf, void (*)(core_port_bpf*)> object_;
   MappedMemory threads_;
   MappedMemory slots_;
+  MappedMemory frames_;
 };
 
 }  // namespace stackbond

@@ -1,7 +1,5 @@
 #include <fmt/core.h>
 #include <ifaddrs.h>
-#include <linux/if_packet.h>
-#include <net/ethernet.h>
 #include <net/if.h>
 #include <spdlog/spdlog.h>
 
@@ -10,14 +8,13 @@
 #include <set>
 
 #include "gateway/daemon/core_link.h"
+#include "gateway/daemon/frame_writer.h"
 #include "net/native_address.h"
 #include "net/route_query.h"
 #include "net/socket_calls.h"
 
 namespace stackbond {
 namespace {
-
-constexpr int packet_socket_buffer_size = 16 << 20;
 
 struct Router {
   NextHop next_hop;
@@ -58,21 +55,14 @@ void find_router_interface(Router& router) {
 class IpLink final : public CoreLink {
  public:
   IpLink(const IpLinkConfig& config, const CorePrograms& programs, size_t thread_count)
-      : programs_(programs), routers_(config.routers.size()), writers_(thread_count) {
+      : programs_(programs), routers_(config.routers.size()) {
     for (size_t index = 0; index < routers_.size(); ++index) {
       routers_[index].next_hop.address = config.routers[index];
       find_router_interface(routers_[index]);
       device_names_.insert(routers_[index].device_name);
     }
-    for (size_t index = 0; index < thread_count; ++index) {
-      // With protocol 0 the socket receives nothing.
-      const int descriptor = check_system_call(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                                               "cannot open a packet socket (it needs CAP_NET_RAW)");
-      writers_[index].socket = FileDescriptor(descriptor);
-      set_buffer_sizes(descriptor, packet_socket_buffer_size);
-      programs.add_writer(descriptor, index);
-    }
-    open_segmentation_device(programs);
+    while (writers_.size() < thread_count) writers_.emplace_back(programs, writers_.size());
+    open_segmentation_devices(programs);
     for (const std::string& name : device_names_) {
       attach_filter(name, TcFilter::Hook::egress, 1, programs.get_program_descriptor(CoreProgram::deadline));
       guard_device(name);
@@ -88,35 +78,10 @@ class IpLink final : public CoreLink {
     const Router& router = routers_[options.path_index % routers_.size()];
     const uint64_t link_address = router.link_address.load(std::memory_order_relaxed);
     if (link_address == 0) return;
-    sockaddr_ll ipv4_destination{.sll_family = AF_PACKET,
-                                 .sll_protocol = htons(ETHERTYPE_IP),
-                                 .sll_ifindex = static_cast<int>(router.next_hop.interface_index),
-                                 .sll_halen = ETH_ALEN};
-    boost::endian::store_big_u48(ipv4_destination.sll_addr, link_address);
-    sockaddr_ll ipv6_destination = ipv4_destination;
-    ipv6_destination.sll_protocol = htons(ETHERTYPE_IPV6);
-
-    Writer& writer = writers_[thread_index];
-    writer.vectors.resize(packets.size());
-    writer.messages.resize(packets.size());
-    for (size_t index = 0; index < packets.size(); ++index) {
-      const ByteView packet = packets[index]->packet;
-      writer.vectors[index] = {const_cast<uint8_t*>(packet.data()), packet.size()};
-      writer.messages[index].msg_hdr = {.msg_name = packet[0] >> 4 == 4 ? &ipv4_destination : &ipv6_destination,
-                                        .msg_namelen = sizeof(sockaddr_ll),
-                                        .msg_iov = &writer.vectors[index],
-                                        .msg_iovlen = 1};
-    }
-    programs_.set_deadline(thread_index, options.deadline);
-    // After a partial result, the next call starts at the rejected packet and reports its error.
-    for (size_t index = 0; index < packets.size();) {
-      const int count = sendmmsg(writer.socket.get(), &writer.messages[index], packets.size() - index, 0);
-      if (count <= 0) ++index;
-      for (int sent = 0; sent < count; ++sent) packets[index++]->result = WriteResult::written;
-    }
+    writers_[thread_index].write_packets(packets, router.next_hop.interface_index, link_address, options.deadline);
   }
 
-  // The filter runs inside sendmmsg(), which returns ENOBUFS for a drop.
+  // The filter runs inside the write.
   [[nodiscard]] bool reports_filter_drops() const override { return true; }
   [[nodiscard]] uint32_t get_router_count() const override { return static_cast<uint32_t>(routers_.size()); }
 
@@ -156,12 +121,6 @@ class IpLink final : public CoreLink {
   }
 
  private:
-  struct Writer {
-    FileDescriptor socket;
-    std::vector<iovec> vectors;
-    std::vector<mmsghdr> messages;
-  };
-
   [[nodiscard]] bool is_default_router(const Router& router) const {
     return std::ranges::count(get_default_routers(), router.next_hop.address) > 0;
   }
@@ -176,7 +135,7 @@ class IpLink final : public CoreLink {
   std::vector<Router> routers_;
   std::set<std::string> device_names_;
   // Indexed by thread.
-  std::vector<Writer> writers_;
+  std::vector<FrameWriter> writers_;
 };
 
 }  // namespace

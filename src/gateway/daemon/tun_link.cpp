@@ -16,7 +16,7 @@ class TunLink final : public CoreLink {
       : programs_(programs),
         device_name_(device_name),
         device_(device_name, /*allows_segmentation=*/false, std::move(inherited)) {
-    open_segmentation_device(programs);
+    open_segmentation_devices(programs);
     attach_filter(device_name, TcFilter::Hook::ingress, 1, programs.get_program_descriptor(CoreProgram::deadline_tun));
     device_.bring_up(/*queue_length=*/1);
     if (std::ifstream("/proc/sys/net/ipv4/conf/" + device_name + "/forwarding").get() == '0') {
