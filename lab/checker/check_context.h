@@ -44,6 +44,8 @@ struct DeploymentHistory {
   std::vector<std::pair<ServerId, Interval>> server_impairments;
   std::vector<std::pair<ServerId, Interval>> server_crashes;
   std::vector<std::pair<GatewayId, Interval>> gateway_impairments;
+  // Only the stall rule reads these.
+  std::vector<std::pair<GatewayId, Interval>> gateway_lease_losses;
   std::vector<std::pair<GatewayId, Interval>> gateway_faults;
   std::vector<std::pair<GatewayId, Interval>> gateway_crashes;
   std::vector<std::pair<GatewayId, Interval>> gateway_pauses;

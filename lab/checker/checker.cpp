@@ -207,6 +207,10 @@ class Sink final : public EventSink {
     if (data.is_crash != 0) history_.server_crashes.push_back(history_.server_impairments.back());
   }
 
+  void handle_event(const Event& event, const GatewayUnleased& data) {
+    history_.gateway_lease_losses.emplace_back(data.gateway, Interval{event.time, data.end});
+  }
+
   void handle_event(const Event& event, const GatewayImpaired& data) {
     history_.gateway_impairments.emplace_back(data.gateway, Interval{event.time, data.end});
   }

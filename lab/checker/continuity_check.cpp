@@ -147,7 +147,12 @@ void ContinuityCheck::close_gaps(const CheckContext& context) {
 }
 
 void ContinuityCheck::close_session(Duration time) {
-  if (undelivered_offer_count_ >= min_silent_offer_count) silent_sessions_.push_back({silence_start_time_, time});
+  if (undelivered_offer_count_ >= min_silent_offer_count) {
+    // The downstream packets have ended with their term, and a later owner that is offered none has nothing to deliver.
+    if (unanswered_offers_.up.count == 0)
+      time = std::min(time, owners_.find_lasting_term_time(unanswered_offers_.down.last_time));
+    silent_sessions_.push_back({silence_start_time_, time});
+  }
   undelivered_offer_count_.reset();
   has_session_ = false;
 }

@@ -243,6 +243,11 @@ struct GatewayImpaired {
   Duration end{};
   GatewayId gateway{};
 };
+// The gateway works and keeps its counts, but reaches neither the ledger nor enough servers for a lease.
+struct GatewayUnleased {
+  Duration end{};
+  GatewayId gateway{};
+};
 
 // From the event's time until `end`, a fault stopped this gateway or cut some of its links.
 struct GatewayFaulted {
@@ -304,7 +309,7 @@ using EventData =
                  TcpDataRead, OwnerObserved, CountersRead, ServerFaulted, ServiceOutage, ShardObserved, LimitExceeded,
                  ShardAssigned, GatewayFaulted, FlowOffered, FlowDelivered, FlowContinued, PacketMissing,
                  PacketSkippedEarly, PacketsCounted, OwnerCommitted, ServerImpaired, GatewayImpaired, ResumptionRefused,
-                 PacketRouted, OutageListed, CoreLinkFailed, RoutesDelayed, UsageRead, RatePlanSet>;
+                 PacketRouted, OutageListed, CoreLinkFailed, RoutesDelayed, UsageRead, RatePlanSet, GatewayUnleased>;
 
 struct Event {
   Duration time{};

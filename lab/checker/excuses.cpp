@@ -141,7 +141,9 @@ std::vector<Interval> OwnerHistory::find_ownerless_intervals(Interval stall, con
 std::vector<Interval> OwnerHistory::find_path_outages(Interval stall, ShardId shard, const DeploymentHistory& history,
                                                       const CheckContext& context) const {
   std::vector<Interval> without_gateway;
-  for (const Interval& impairment : find_holder_impairments(history, shard)) {
+  std::vector<Interval> impairments = find_holder_impairments(history, shard);
+  append_intervals(find_holder_lease_losses(history, shard), impairments);
+  for (const Interval& impairment : impairments) {
     if (can_cause_stall(impairment, stall))
       without_gateway.push_back({impairment.begin, find_next_term_time(impairment.end)});
   }

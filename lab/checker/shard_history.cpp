@@ -160,6 +160,31 @@ Interval extend_over_outages(Interval interval, const DeploymentHistory& history
   return interval;
 }
 
+// Returns the parts of `intervals` in which their gateway held the shard.
+std::vector<Interval> select_holder_intervals(const std::vector<std::pair<GatewayId, Interval>>& intervals,
+                                              const DeploymentHistory& history, ShardId shard) {
+  // The shard is unknown if faults left the ledger unreadable.
+  if (shard == ShardId{}) return select_intervals(intervals);
+  std::vector<Interval> parts;
+  for (const Period& period : list_periods(history, shard)) {
+    for (const Interval& interval : select_intervals(intervals, period.record.holder)) {
+      if (interval.overlaps(period.interval)) parts.push_back(interval.intersect(period.interval));
+    }
+  }
+  return parts;
+}
+
+// Returns whether `fault` has ended the process of `gateway`, or its tenure of the shard.
+bool ends_tenure(const DeploymentHistory& history, ShardId shard, GatewayId gateway, Interval fault) {
+  const std::vector<Period> periods = list_periods(history, shard);
+  const auto is_end = [&](const Period& period, const Period& next) {
+    return period.record.holder == gateway && period.record.tenure != next.record.tenure &&
+           Interval{fault.begin, fault.end + takeover_duration}.contains(period.interval.end);
+  };
+  return std::ranges::count(select_intervals(history.gateway_crashes, gateway), fault.begin, &Interval::begin) > 0 ||
+         std::ranges::adjacent_find(periods, is_end) != periods.end();
+}
+
 ShardObserved find_shard_record(const DeploymentHistory& history, ShardId shard, Duration time) {
   const std::vector<Period> periods = list_periods(history, shard);
   return std::ranges::find_if(periods, [&](const Period& period) { return time < period.interval.end; })->record;
@@ -172,15 +197,11 @@ GatewayId find_shard_holder(const DeploymentHistory& history, ShardId shard, Dur
 }
 
 std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, ShardId shard) {
-  // The shard is unknown if faults left the ledger unreadable.
-  if (shard == ShardId{}) return select_intervals(history.gateway_impairments);
-  std::vector<Interval> impairments;
-  for (const Period& period : list_periods(history, shard)) {
-    for (const Interval& interval : select_intervals(history.gateway_impairments, period.record.holder)) {
-      if (interval.overlaps(period.interval)) impairments.push_back(interval.intersect(period.interval));
-    }
-  }
-  return impairments;
+  return select_holder_intervals(history.gateway_impairments, history, shard);
+}
+
+std::vector<Interval> find_holder_lease_losses(const DeploymentHistory& history, ShardId shard) {
+  return select_holder_intervals(history.gateway_lease_losses, history, shard);
 }
 
 bool is_shard_readable(const DeploymentHistory& history, ShardId shard, Duration time) {
@@ -233,8 +254,10 @@ LossExcuses::LossExcuses(const DeploymentHistory& history, ShardId shard, std::s
       // Another fault can stop the probes before they have found a dead hash bucket.
       const Duration detection_end = std::min(failure.end, failure.begin + detection_time);
       for (const Interval& fault : select_intervals(history.gateway_faults, gateway)) {
-        if (detection_time > min_link_detection_time && fault.begin > failure.begin && fault.begin < detection_end)
+        if (detection_time > min_link_detection_time && fault.begin > failure.begin && fault.begin < detection_end &&
+            (fault.end >= detection_end || ends_tenure(history, shard, gateway, fault))) {
           intervals.link_failures.push_back({interval.begin, fault.begin});
+        }
       }
     }
   }

@@ -15,6 +15,8 @@ GatewayId find_shard_holder(const DeploymentHistory& history, ShardId shard, Dur
 
 // Returns the intervals in which the core sent the shard's packets to an impaired gateway.
 std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, ShardId shard);
+// Returns those in which its holder was not impaired, but could have no lease.
+std::vector<Interval> find_holder_lease_losses(const DeploymentHistory& history, ShardId shard);
 
 // Returns whether the shard's holder must answer a query at `time`: it has had no fault, and has reached the ledger,
 // for long enough.

@@ -50,9 +50,9 @@ class Availability {
     }
     const Hosts witnesses =
         filter_hosts(servers, [&](FabricHost server) { return !restarted_servers.contains(server); });
-    gateways_ = filter_hosts(gateways_, [&](FabricHost gateway) {
-      return has_trunk(gateway, owners_) && can_have_lease(gateway, witnesses);
-    });
+    gateways_ = filter_hosts(gateways_, [&](FabricHost gateway) { return has_trunk(gateway, owners_); });
+    unleased_gateways_ =
+        filter_hosts(gateways_, [&](FabricHost gateway) { return !can_have_lease(gateway, witnesses); });
     impaired_daemons_ = filter_hosts(daemons, [&](FabricHost host) {
       return std::ranges::count(owners_, host) + std::ranges::count(gateways_, host) == 0 ||
              state.stopping_daemons.contains(host) || (!serving_members_.empty() && !reaches_ledger(host));
@@ -60,6 +60,7 @@ class Availability {
   }
 
   [[nodiscard]] const Hosts& get_impaired_daemons() const { return impaired_daemons_; }
+  [[nodiscard]] const Hosts& get_unleased_gateways() const { return unleased_gateways_; }
 
   [[nodiscard]] bool has_outage(OutageKind kind) const {
     switch (kind) {
@@ -164,6 +165,7 @@ class Availability {
   Hosts owners_;
   Hosts gateways_;
   Hosts impaired_daemons_;
+  Hosts unleased_gateways_;
 };
 
 // Appends `interval`, or extends the last element if the two are adjacent.
@@ -226,6 +228,7 @@ void record_deployment_faults(const Scenario& scenario, std::span<const FaultSel
   std::map<OutageKind, std::vector<Interval>> outages;
   std::map<FabricHost, std::vector<Interval>> impairments;
   std::map<FabricHost, std::vector<Interval>> shutdowns;
+  std::map<FabricHost, std::vector<Interval>> lease_losses;
   for (size_t index = 0; index < states.size(); ++index) {
     const Duration run_end = get_run_end(scenario);
     const Interval interval{states[index].time, index + 1 < states.size() ? states[index + 1].time : 2 * run_end};
@@ -240,11 +243,16 @@ void record_deployment_faults(const Scenario& scenario, std::span<const FaultSel
       if (availability.has_outage(kind)) extend_intervals(outages[kind], interval);
     }
     for (const FabricHost host : availability.get_impaired_daemons()) extend_intervals(impairments[host], interval);
+    for (const FabricHost host : availability.get_unleased_gateways()) extend_intervals(lease_losses[host], interval);
     for (const FabricHost host : states[index].stopping_daemons) extend_intervals(shutdowns[host], interval);
   }
   for (const auto& [kind, intervals] : outages) {
     for (const Interval& interval : intervals)
       sink.record_event({interval.begin, 0, ServiceOutage{interval.end, kind}});
+  }
+  for (const auto& [host, intervals] : lease_losses) {
+    for (const Interval& interval : intervals)
+      sink.record_event({interval.begin, 0, GatewayUnleased{interval.end, static_cast<GatewayId>(host.index + 1)}});
   }
   for (const auto& [host, intervals] : impairments) {
     for (const Interval& interval : intervals) record_impairment(host, interval, sink);

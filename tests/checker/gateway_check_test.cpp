@@ -130,6 +130,9 @@ TEST_F(GatewayCheck, ExcusesADeadHashBucketBeforeAFaultThatPreventsItsDetection)
   events_.push_back({11500ms, 0, GatewayFaulted{14s, GatewayId{1}}});
   list_outage(11400ms);
   EXPECT_EQ(check_events({.lost_count = 1}), one_uncounted);
+  // The probes continue after a short pause.
+  events_.push_back({11400ms, 0, GatewayFaulted{11460ms, GatewayId{1}}});
+  EXPECT_EQ(check_events({.lost_count = 1}), one_uncounted);
   events_.push_back({11400ms, 0, GatewayFaulted{14s, GatewayId{1}}});
   EXPECT_EQ(check_events({.lost_count = 1}), Violations{});
   EXPECT_EQ(check_events(), one_uncounted);

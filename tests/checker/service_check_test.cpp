@@ -106,6 +106,16 @@ TEST_F(ServiceCheck, FindsAnAcceptedSessionThatCarriesNothing) {
   EXPECT_EQ(check_events({.lost_count = 5}), (Violations{{"silent_refusal", 1}}));
 }
 
+TEST_F(ServiceCheck, EndsASilenceWithATermThatIsOfferedNothing) {
+  for (uint32_t id = 0; id < 5; ++id) offer_packet(Direction::down, id, /*flow=*/1);
+  time_ += 500ms;
+  record_event(TermStarted{{Epoch{2}}, ServerId{2}});
+  EXPECT_EQ(check_events({.lost_count = 5}), Violations{});
+  time_ += 500ms;
+  offer_packet(Direction::down, 5, /*flow=*/1);
+  EXPECT_EQ(check_events({.lost_count = 6}), (Violations{{"silent_refusal", 1}}));
+}
+
 TEST_F(ServiceCheck, FindsAServerAboveItsLimit) {
   management::Response response;
   response.mutable_server()->set_bundle_count(76);

@@ -41,6 +41,7 @@ TEST_F(UsageCheckTest, AllowsUnbilledBytesOnlyIfBothTheOwnerAndTheSiteMayHaveLos
   EXPECT_FALSE(is_excused({shard, owner_crash, holder_fault}));
   EXPECT_FALSE(is_excused({shard, power_loss, owner_crash}));
   EXPECT_FALSE(is_excused({shard, power_loss, owner_crash, {7s, 0, GatewayImpaired{9s, GatewayId{2}}}}));
+  EXPECT_FALSE(is_excused({shard, power_loss, owner_crash, {7s, 0, GatewayUnleased{9s, GatewayId{1}}}}));
   EXPECT_FALSE(is_excused({shard, power_loss, holder_fault, {8s, 0, ServerImpaired{9s, ServerId{1}}}}));
   EXPECT_FALSE(is_excused({shard, power_loss, holder_fault, {8s, 0, ServerImpaired{9s, ServerId{2}, /*is_crash=*/1}}}));
   // The site has had the time to tell the next owner.
