@@ -265,7 +265,9 @@ void Leader::start_records() {
       schedule_entry(index);
     };
     get_queue(Function::accounting).count_request(context_.time);
-    accounting_pool_.start_request(entries_[*index].session.start_record(), handle_result, context_.time);
+    SubscriberSession& session = entries_[*index].session;
+    Packet record = session.start_record();
+    accounting_pool_.start_request(std::move(record), handle_result, context_.time, session.may_use_backup());
   }
 }
 

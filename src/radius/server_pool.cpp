@@ -16,8 +16,8 @@ bool ServerPool::has_capacity(TimePoint now) const {
 
 bool ServerPool::is_silent() const { return std::ranges::all_of(servers_, &Server::is_silent); }
 
-void ServerPool::start_request(Packet packet, Callback callback, TimePoint now) {
-  route_request({std::move(packet), std::move(callback)}, now);
+void ServerPool::start_request(Packet packet, Callback callback, TimePoint now, bool may_use_backup) {
+  route_request({.packet = std::move(packet), .callback = std::move(callback), .may_use_backup = may_use_backup}, now);
 }
 
 void ServerPool::start_direct_request(size_t server_index, Packet packet, Callback callback, TimePoint now) {
@@ -44,7 +44,8 @@ std::optional<size_t> ServerPool::select_server(ServerSet excluded_servers, Time
 
 void ServerPool::route_request(Request request, TimePoint now) {
   const std::optional<size_t> index = select_server(request.excluded_servers, now);
-  if (!index) return finished_requests_.push_back(std::move(request));
+  request.result.needs_backup = index > size_t{0} && !request.may_use_backup;
+  if (!index || request.result.needs_backup) return finished_requests_.push_back(std::move(request));
   const Server& server = servers_[*index];
   if (!server.window.is_open(now)) {
     // The caller's retry may reach a recovered server sooner than the queue of a silent one drains.

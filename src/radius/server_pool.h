@@ -37,6 +37,8 @@ struct RequestResult {
   ServerSet silent_servers;
   // A server on which it has failed has answered other requests meanwhile.
   bool was_ignored = false;
+  // It has ended without a response, because it may go only to the first server.
+  bool needs_backup = false;
 };
 
 // Sends each request to the first of a list of servers that answers it. Silent servers come last. Sans-I/O.
@@ -64,7 +66,7 @@ class ServerPool {
   [[nodiscard]] bool has_capacity(TimePoint now) const;
   // Returns whether every server is silent.
   [[nodiscard]] bool is_silent() const;
-  void start_request(Packet packet, Callback callback, TimePoint now);
+  void start_request(Packet packet, Callback callback, TimePoint now, bool may_use_backup = true);
   // Sends `packet` to one server, without retransmission. It fails at once unless that server answers others or is due
   // for a probe.
   void start_direct_request(size_t server_index, Packet packet, Callback callback, TimePoint now);
@@ -97,6 +99,7 @@ class ServerPool {
     // The servers that it has tried or must not try.
     ServerSet excluded_servers;
     bool is_direct = false;
+    bool may_use_backup = true;
     RequestResult result;
   };
 

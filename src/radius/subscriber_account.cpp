@@ -35,6 +35,7 @@ void SubscriberAccount::load_entry(const KeyValue& entry) {
   revision_ = entry.revision;
   upgrade_account(account_);
   may_have_inherited_update_ = !account_.sessions().empty() && account_.sessions(0).is_start_acknowledged();
+  had_backup_at_load_ = may_have_inherited_update_ && account_.sessions(0).may_use_backup();
   auto& stops = *account_.mutable_repeated_stops();
   const auto lacks_server = [this](const RepeatedStop& stop) { return !find_server_index(stop.server()); };
   stops.erase(std::remove_if(stops.begin(), stops.end(), lacks_server), stops.end());
@@ -96,18 +97,30 @@ Packet SubscriberAccount::start_record(const std::string& name, WallTime now) {
   return make_accounting_request(*options_, id_, name, session, now);
 }
 
+bool SubscriberAccount::may_use_backup() const {
+  return pending_type_ != StatusType::interim_update || account_.sessions(0).may_use_backup();
+}
+
 bool SubscriberAccount::finish_record(const RequestResult& result, TimePoint now) {
   constexpr int max_repeated_stop_count = 16;
   const std::optional<StatusType> type = std::exchange(pending_type_, std::nullopt);
   AccountingSession& session = *account_.mutable_sessions(0);
   ServerSet delayed_servers = type == StatusType::interim_update ? result.timed_out_servers : ServerSet();
   if (may_have_inherited_update_) delayed_servers = result.timed_out_servers | result.silent_servers;
+  if (may_have_inherited_update_ && had_backup_at_load_ && result.response)
+    delayed_servers |= ServerSet().set().reset(0).reset(result.server_index);
   may_have_inherited_update_ &= !result.response;
   for (size_t index = 0; index < options_->accounting_servers.size(); ++index) {
     if (!delayed_servers[index]) continue;
     const std::string address = options_->accounting_servers[index].to_string();
     if (std::ranges::count(session.delayed_servers(), address) == 0) session.add_delayed_servers(address);
   }
+  if (result.needs_backup) {
+    session.set_may_use_backup(true);
+    has_unsent_update_ = true;
+    return false;
+  }
+  if (result.response && result.server_index == 0) session.clear_may_use_backup();
   if (!result.response) {
     retry_time_ = now + retry_delay;
     ignored_count_ += result.was_ignored ? 1 : 0;

@@ -51,6 +51,8 @@ class SubscriberAccount {
   // The records of the oldest session.
   [[nodiscard]] Demand get_record_demand() const;
   Packet start_record(const std::string& name, WallTime now);
+  // Returns whether the started record may go to another server than the first.
+  [[nodiscard]] bool may_use_backup() const;
   // Returns whether a Stop has been acknowledged.
   bool finish_record(const RequestResult& result, TimePoint now);
   // Returns whether the latest record has had no response from any server.
@@ -80,6 +82,7 @@ class SubscriberAccount {
   bool has_unsent_update_ = false;
   // The previous leader may have failed while it awaited the response to an Interim-Update.
   bool may_have_inherited_update_ = false;
+  bool had_backup_at_load_ = false;
 
   // The type of the pending record.
   std::optional<StatusType> pending_type_;

@@ -62,6 +62,7 @@ class SubscriberSession {
   void finish_update(BundleId id, const ledger::BundleRecord& record, const provisioning::UsageTotals* totals);
 
   Packet start_record();
+  [[nodiscard]] bool may_use_backup() const { return subscribers_.at(record_id_.value()).account.may_use_backup(); }
   void finish_record(const RequestResult& result);
 
   // Returns the index of the server and the Stop.

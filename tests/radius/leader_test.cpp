@@ -236,6 +236,22 @@ TEST_F(LeaderTest, NextLeaderRepeatsTheStopIfTheLeaderFailsDuringAnInterimUpdate
   EXPECT_EQ(database.sum_bytes(farm_id), 100);
 }
 
+TEST_F(LeaderTest, NextLeaderRepeatsTheStopToAPausedBackupAfterTheFirstServerHasReturned) {
+  connect_site(7);
+  run_events(590s);
+  servers[0].is_silent[1813] = true;
+  servers[1].pause_end_time = now + 60s;
+  run_events(14s);
+  depose_leader(/*is_crash=*/true);
+  servers[0].is_silent[1813] = false;
+  byte_counts[farm_id] += 100;
+  connect_site(0);
+  start_leader();
+  run_events(90s);
+  EXPECT_EQ(database.sum_bytes(farm_id), 100);
+  EXPECT_EQ(last_record_.find_value("Acct-Status-Type"), "2");
+}
+
 TEST_F(LeaderTest, AStartFollowsTheStopOfARemovedSubscriberUnlessOnlyThatIsIgnored) {
   options.interim_interval = 2s;
   connect_site(7);
