@@ -178,20 +178,6 @@ TEST_F(PathMonitorTest, CollectsOnlyTheBlockAndPrefixProbesOfOtherGateways) {
   EXPECT_THAT(path->take_foreign_probes(), testing::SizeIs(2));
 }
 
-TEST_F(PathMonitorTest, CollectsNoProbeOfAPathThatDropsFullSizePackets) {
-  drops_probe = [](uint32_t router_index, const PathProbe& probe) {
-    return router_index == 1 && probe.destination.is_ipv4() && probe.size > 1300;
-  };
-  run_for(400ms);
-  std::array<uint8_t, max_packet_size> buffer{};
-  const IpAddress address = IpAddress::from_ipv4(1);
-  for (const uint8_t router_index : {0, 1}) {
-    const ProbeLabel label{.kind = ProbeKind::block, .router_index = router_index};
-    path->handle_packet(encode_path_probe({address, 7, 1, label.encode(), {address, 1}, min_path_probe_size}, buffer));
-    EXPECT_THAT(path->take_foreign_probes(), testing::SizeIs(router_index == 0 ? 1 : 0));
-  }
-}
-
 TEST_F(PathMonitorTest, WritesPauseAndThenLeaveARouterWithoutADefaultRoute) {
   core.stale_index = 0;
   const uint64_t probe_number = path->request_probe(/*is_ipv4=*/true);
@@ -273,6 +259,20 @@ class PathTargetTest : public testing::TestWithParam<bool>, public PathFixture {
  protected:
   PathTargetTest() : PathFixture(2, GetParam()) {}
 };
+
+TEST_P(PathTargetTest, CollectsNoProbeOfAPathThatDropsFullSizePackets) {
+  drops_probe = [](uint32_t router_index, const PathProbe& probe) {
+    return router_index == 1 && probe.destination.is_ipv4() && probe.size > 1300;
+  };
+  run_for(400ms);
+  std::array<uint8_t, max_packet_size> buffer{};
+  const IpAddress address = IpAddress::from_ipv4(1);
+  for (const uint8_t router_index : {0, 1}) {
+    const ProbeLabel label{.kind = ProbeKind::block, .router_index = router_index};
+    path->handle_packet(encode_path_probe({address, 7, 1, label.encode(), {address, 1}, min_path_probe_size}, buffer));
+    EXPECT_THAT(path->take_foreign_probes(), testing::SizeIs(router_index == 0 ? 1 : 0));
+  }
+}
 
 TEST_P(PathTargetTest, UsesTheOnlyPoolThatHasARoute) {
   probing = {};

@@ -73,7 +73,7 @@ bool PathMonitor::handle_packet(ByteView packet, size_t packet_index) {
   }
   // Where some flows are dead, or only small packets pass, the arrival of a probe says nothing about the packets.
   const size_t path_number = get_path_number(label);
-  const bool is_path_down = path_number < paths_.size() && paths_[path_number].get_state() == PathState::down;
+  const bool is_path_down = path_number < paths_.size() && paths_[path_number].may_drop_large_packets();
   if ((label.kind == ProbeKind::block || label.kind == ProbeKind::prefix) && !is_path_down &&
       foreign_probes_.size() < max_foreign_probe_count && std::ranges::none_of(paths_, &RouterPath::has_silent_flows)) {
     foreign_probes_.push_back({shard_id, probe->token, probe->number});

@@ -40,6 +40,10 @@ class RouterPath {
   // Returns whether the router has been silent for so long that BFD would have ended a session over a dead link.
   [[nodiscard]] bool has_outlasted_bfd() const;
   [[nodiscard]] bool has_route_failure() const { return primary_target_ && route_silence_ >= failure_round_count; }
+  // Without link probes, a low MTU looks like missing routes.
+  [[nodiscard]] bool may_drop_large_packets() const {
+    return get_state() == (link_.has_ever_returned() ? PathState::down : PathState::unrouted);
+  }
   [[nodiscard]] bool has_silent_flows() const { return sweep_.has_silent_flows(); }
   [[nodiscard]] bool has_had_silent_flows(uint64_t age) const { return (silent_flow_rounds_ >> age & 1) != 0; }
   [[nodiscard]] bool lacks_default_route() const { return core_port_.lacks_default_route(label_.router_index); }
