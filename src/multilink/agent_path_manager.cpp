@@ -130,6 +130,12 @@ TimePoint AgentPathManager::get_keepalive_time() const {
 void AgentPathManager::poll_channel(Channel& channel, TimePoint now) {
   PathState& path = channel.path;
   if (now >= get_nat_keepalive_time(channel)) channel.needs_probe = true;
+  // Only another server shows whether the loss is the modem's.
+  if (channel.sender.has_heavy_loss() && path.try_leave_lossy_port(now)) {
+    channel.sender.clear_loss_history();
+    channel.needs_probe = true;
+    listener_.request_new_port(channel.index);
+  }
   if (channel.is_joined && !channel.sender.is_stalled() && now < channel.answer_deadline && !is_searching())
     return path.reset();
   path.start_probing(now);

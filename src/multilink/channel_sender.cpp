@@ -257,6 +257,7 @@ void ChannelSender::handle_result(const SentDatagram& datagram, bool is_delivere
     if (sample_loss_count_ < 3) ++sample_loss_count_;
   }
   ++result_count_;
+  loss_history_ = loss_history_ << 1 | (is_delivered ? 0 : 1);
   (is_delivered ? sample_.delivered_bytes : sample_.lost_bytes) += wire_size;
   if (datagram.is_limited) sample_.limited_bytes += wire_size;
   loss_fraction_ += ((is_delivered ? 0.0 : 1.0) - loss_fraction_) / loss_memory_count;

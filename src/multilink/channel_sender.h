@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bit>
+
 #include "multilink/delay_estimator.h"
 #include "multilink/mtu_prober.h"
 #include "multilink/rate_controller.h"
@@ -92,6 +94,12 @@ class ChannelSender {
   [[nodiscard]] const RateController& get_controller() const { return controller_; }
   [[nodiscard]] MtuProber& get_mtu_prober() { return mtu_prober_; }
   [[nodiscard]] size_t get_max_datagram_size() const { return mtu_prober_.get_max_size(); }
+  // Returns whether over a third of the latest datagrams were lost, and not in one or two bursts.
+  [[nodiscard]] bool has_heavy_loss() const {
+    return loss_history_ != 0 && std::popcount(loss_history_) >= 12 &&
+           std::popcount(loss_history_ & ~(loss_history_ >> 1)) >= 3;
+  }
+  void clear_loss_history() { loss_history_ = 0; }
   [[nodiscard]] uint64_t get_lost_count() const { return lost_count_; }
   [[nodiscard]] double get_loss_fraction() const { return loss_fraction_; }
   // Returns when get_loss_fraction() was last a measurement, or distant_past.
@@ -130,6 +138,8 @@ class ChannelSender {
   Duration penalty_{};
   // The value of get_recent_stall_time() at penalty_time_, which is the start of the latest stall.
   Duration stall_time_{};
+  // One bit for each of the latest results, which is set for a loss.
+  uint32_t loss_history_ = 0;
   // Both decay together.
   float random_loss_count_ = 0;
   float result_count_ = 0;

@@ -32,6 +32,8 @@ class PathState {
   // `rtt` is zero if it is unknown. `is_searching` means that no other channel works either.
   [[nodiscard]] TimePoint get_port_change_time(Duration rtt, bool is_searching) const;
   void handle_port_change(Duration rtt, TimePoint now);
+  // Returns whether a channel that works with heavy loss may try another port, and so another server.
+  bool try_leave_lossy_port(TimePoint now) { return lossy_port_budget_.try_acquire_token(now); }
   void handle_arrival(bool is_relayed, bool follows_gap, TimePoint now);
   [[nodiscard]] bool requests_relay(TimePoint now) const { return now < relay_end_time_; }
 
@@ -40,6 +42,10 @@ class PathState {
   // all do when the servers are overloaded.
   static constexpr Duration sustained_probe_interval = 500ms;
   static constexpr int max_probe_burst_count = 50;
+
+  // With two servers, six ports miss the working one for 1 channel in 64. A lossy modem then tries one a minute.
+  static constexpr Duration lossy_port_interval = 60s;
+  static constexpr int max_lossy_port_count = 6;
 
   void request_relay(TimePoint now);
   void cancel_relay() { relay_end_time_ = distant_past; }
@@ -56,6 +62,7 @@ class PathState {
   bool has_started_relay_ = false;
   bool was_arrival_direct_ = false;
   TokenBucket probe_budget_{sustained_probe_interval, max_probe_burst_count};
+  TokenBucket lossy_port_budget_{lossy_port_interval, max_lossy_port_count};
 };
 
 }  // namespace stackbond

@@ -123,7 +123,7 @@ class ControlPlane::Impl {
     if (has_directory_change) failure_detector_.handle_directory_change();
     arbiter_.poll(health_.is_healthy(now),
                   health_.get_reachable_shards().size() >= directory_.get_shard_addresses().size());
-    TimePoint deadline = membership_.poll(health_.is_healthy(now) && arbiter_.permits_registration());
+    TimePoint deadline = membership_.poll(health_.is_healthy(now) ? arbiter_.get_permit() : RegistrationPermit::none);
     if (has_directory_change) handle_directory_change();
     deadline = std::min({deadline, failure_detector_.poll(), ownership_.poll(), queries_.get_acceptor().poll(now)});
     deadline = std::min(deadline, drain_.poll({ownership_.get_bundle_count(), health_.get_channel_count(),
@@ -304,7 +304,7 @@ class ControlPlane::Impl {
     health_.handle_worker_status(worker_index, std::move(status), context_.now);
     ownership_.set_reachable_shards(health_.get_reachable_shards());
     trunks_.handle_status(health_);
-    demotion_.handle_measured_loss(health_.has_tunnel_loss(), health_.has_ingress_loss());
+    demotion_.handle_measured_loss(health_.has_tunnel_loss());
     drain_.observe_thread_load(health_.get_worst_load(context_.now));
   }
 
@@ -357,7 +357,7 @@ class ControlPlane::Impl {
     status.set_has_preferred_route(get_route_state() == RouteState::preferred);
     status.set_is_slow(drain_.is_slow());
     status.set_is_demoted(demotion_.is_demoted());
-    status.set_has_ingress_loss(demotion_.has_ingress_loss());
+    status.set_has_ingress_loss(health_.has_ingress_loss());
     status.set_wall_time(to_stored_time(read_wall_clock_()));
     status.set_has_quorum(context_.has_quorum());
     status.set_bundle_count(ownership_.get_bundle_count());

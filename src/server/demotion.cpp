@@ -28,27 +28,25 @@ void Demotion::handle_lost_bundle(BundleId bundle_id, size_t owned_count) {
   lost_ids_.clear();
 }
 
-void Demotion::handle_measured_loss(bool has_tunnel_loss, bool has_ingress_loss) {
-  const bool has_loss = has_tunnel_loss || has_ingress_loss;
+void Demotion::handle_measured_loss(bool has_loss) {
   const bool is_change = std::exchange(has_loss_, has_loss) != has_loss;
   if (has_loss) {
     if (!is_demoted()) start_hold_down();
     end_time_ = context_.now + hold_down_;
     is_loss_measured_ = true;
-    has_had_ingress_loss_ = has_had_ingress_loss_ || has_ingress_loss;
   }
   if (!is_change) return;
-  spdlog::warn("{}: has_tunnel_loss={} has_ingress_loss={} hold_down_s={}",
+  spdlog::warn("{}: hold_down_s={}",
                has_loss ? "this server is demoted, because it loses datagrams while its peers do not"
                         : "this server no longer measures a loss of datagrams",
-               has_tunnel_loss, has_ingress_loss, hold_down_ / 1s);
+               hold_down_ / 1s);
 }
 
 void Demotion::start_hold_down() {
   const bool is_repeated = context_.now - end_time_ < max_demotion_time;
   hold_down_ = is_repeated ? std::min(2 * hold_down_, max_demotion_time) : min_demotion_time;
   end_time_ = context_.now + hold_down_;
-  is_loss_measured_ = has_had_ingress_loss_ = false;
+  is_loss_measured_ = false;
   ++context_.counters[ControlCounter::own_demotions];
 }
 

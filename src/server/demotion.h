@@ -9,7 +9,7 @@
 
 namespace stackbond {
 
-// A server whose tunnels or published port lose datagrams, or that loses many bundles to stalls, has a fault that its
+// A server whose tunnels lose datagrams, or that loses many bundles to stalls, has a fault that its
 // heartbeats do not show. Until a hold-down after the fault it is demoted: it wins an auction only if no other server
 // can, and its route is a backup if its peers can take the channels.
 class Demotion {
@@ -24,12 +24,10 @@ class Demotion {
   // `owned_count` is the number of bundles that this server still has.
   void handle_lost_bundle(BundleId bundle_id, size_t owned_count);
   // Call it with each status report of a worker.
-  void handle_measured_loss(bool has_tunnel_loss, bool has_ingress_loss);
+  void handle_measured_loss(bool has_loss);
   void handle_peer_heartbeat(ServerId sender, const control::HeartbeatResponse& response);
 
   [[nodiscard]] bool is_demoted() const { return context_.now < end_time_; }
-  // The demotion takes the channels away, and with them the evidence, so this lasts until its end.
-  [[nodiscard]] bool has_ingress_loss() const { return is_demoted() && has_had_ingress_loss_; }
   [[nodiscard]] bool must_yield_channels() const;
 
  private:
@@ -42,9 +40,8 @@ class Demotion {
   void start_hold_down();
 
   ControlContext& context_;
-  // Any loss, and that of the sites' datagrams, has been measured in the present demotion.
+  // A loss has been measured in the present demotion.
   bool is_loss_measured_ = false;
-  bool has_had_ingress_loss_ = false;
   bool has_loss_ = false;
   // The bundles lost since window_start_time_.
   std::set<BundleId> lost_ids_;

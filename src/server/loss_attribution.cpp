@@ -3,9 +3,10 @@
 namespace stackbond {
 namespace {
 
-// One or two subscribers never demote a server.
-constexpr uint32_t min_lossy_bundle_count = 3;
-constexpr Duration recurrence_window = 600s;
+// The loss of one site may be that of its modem, and end as it leaves.
+constexpr uint32_t min_lossy_bundle_count = 2;
+// The sites leave a lossy port, and the evidence with them.
+constexpr Duration ingress_loss_lifetime = 300s;
 // The peer's verdicts from before a loss of its input have expired by then.
 constexpr Duration output_loss_delay = SiteLossMeter::verdict_lifetime + timing::silence_timeout;
 
@@ -17,13 +18,15 @@ void LossAttribution::update(const ArrivalLoss& own, TimePoint now) {
   std::erase_if(peers_, [now](const auto& entry) { return now - entry.second.time >= timing::progress_timeout; });
   SiteLossCounts others;
   for (const auto& [peer_id, report] : peers_) others += report.loss.sites;
-  // The sites avoid the channels that were lossy, so few of them show that a fault has returned.
-  const uint32_t min_count = now < ingress_loss_time_ + recurrence_window ? 1 : min_lossy_bundle_count;
-  has_ingress_loss_ = own.sites.lossy_count >= min_count && 2 * own.sites.lossy_count > own.sites.measured_count &&
-                      4 * own.sites.lossless_count < own.sites.measured_count &&
-                      others.lossless_count >= min_lossy_bundle_count && is_nearly_lossless(others) &&
-                      16 * others.lossy_count < others.measured_count;
-  if (has_ingress_loss_ && own.sites.lossy_count >= min_lossy_bundle_count) ingress_loss_time_ = now;
+  // One site shows that a known fault lasts.
+  const uint32_t min_count = has_ingress_loss_ ? 1 : min_lossy_bundle_count;
+  if (4 * own.sites.lossless_count > own.sites.measured_count || 16 * others.lossy_count > others.measured_count) {
+    ingress_loss_time_ = distant_past;
+  } else if (own.sites.lossy_count >= min_count && 2 * own.sites.lossy_count > own.sites.measured_count &&
+             is_nearly_lossless(others)) {
+    ingress_loss_time_ = now;
+  }
+  has_ingress_loss_ = now < ingress_loss_time_ + ingress_loss_lifetime;
   if (peers_.size() != 1) output_loss_time_ = no_deadline;
   has_tunnel_loss_ =
       peers_.size() == 1 && attribute_tunnel_loss(own, peers_.begin()->first, peers_.begin()->second.loss, now);

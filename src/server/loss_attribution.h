@@ -22,7 +22,8 @@ class LossAttribution {
   void handle_peer_report(ServerId peer_id, const ArrivalLoss& loss, TimePoint now) { peers_[peer_id] = {loss, now}; }
   void update(const ArrivalLoss& own, TimePoint now);
 
-  // Most sites lose datagrams to this server's published port, and few to those of its peers.
+  // Most sites lose datagrams to this server's published port, and few to those of its peers. Subscribers can
+  // forge that, so it is only reported.
   [[nodiscard]] bool has_ingress_loss() const { return has_ingress_loss_; }
   // The tunnel of a group of two loses datagrams, and the sites' datagrams point to this server.
   [[nodiscard]] bool has_tunnel_loss() const { return has_tunnel_loss_; }

@@ -8,4 +8,4 @@ It is the one at which most of the ten sites' faster channels enter.
 from fixture.lossy_owner import check_resumption
 from fixture.runner import run_test
 
-run_test(lambda: check_resumption(3, "4700", site_count=10, selects_ingress=True))
+run_test(lambda: check_resumption(3, "4700", site_count=10, ingress_site_count=10))

@@ -88,11 +88,21 @@ TEST_P(TunnelLossTest, ChannelsLeaveAServerWhosePublishedPortIsLossy) {
   plan.scenario.faults[0].drop_rule.ports = {published_port};
   SCOPED_TRACE(describe_plan(plan));
   Simulation simulation(plan);
-  simulation.run_until(start + 2s);
-  EXPECT_EQ(simulation.get_group().servers[0].get_route_state(), RouteState::backup);
-  EXPECT_TRUE(simulation.query_process(get_server_host(0)).value().server().has_ingress_loss());
+  const auto query_status = [&](Duration time) {
+    simulation.run_until(time);
+    return simulation.query_process(get_server_host(0)).value().server();
+  };
+  const auto measure_datagram_rate = [&](Duration time) {
+    const uint64_t start_count = query_status(time).counters().at("site_datagrams_received");
+    return static_cast<double>(query_status(time + 900ms).counters().at("site_datagrams_received") - start_count);
+  };
+  const double stay_rate =
+      measure_datagram_rate(start - 1s) * (1 - plan.scenario.faults[0].drop_rule.loss_percent / 100);
+  EXPECT_TRUE(query_status(start + 2s).has_ingress_loss());
+  // The channels that carry no packets have no reason to leave.
+  EXPECT_LT(measure_datagram_rate(start + 2s), stay_rate / 5);
   const Report report = finish_and_expect_pass(simulation);
-  EXPECT_EQ(report["server_counters"]["own_demotions"], 1);
+  EXPECT_EQ(report["server_counters"]["own_demotions"], 0);
   EXPECT_EQ(report["sites"]["owner_changes"], 0);
 }
 
