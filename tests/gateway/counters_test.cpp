@@ -172,16 +172,30 @@ TEST_F(GatewayCounters, FoldsOldRowsAndKeepsTheirFigures) {
   EXPECT_EQ(get_counters().down().queue_dropped_packets(), 5);
   EXPECT_EQ(after.compute_totals(), before.compute_totals());
 
-  // A known issue: after the next change of the holder, that row is folded too.
+  // The row also outlasts the next change of the holder, while the gateway that has failed is absent.
   run_for(1s);
+  const std::string absent_key = make_gateway_key(GatewayId{2});
+  ledger::GatewayRecord absent_gateway;
+  absent_gateway.set_trunk_address("10.0.0.2:4703");
+  store_.write_key(absent_key, absent_gateway.SerializeAsString());
+  ledger::ShardRecord shard;
+  ASSERT_TRUE(shard.ParseFromString(store_.read_key(make_shard_key(ShardId{1})).value));
+  shard.mutable_outages(0)->set_gateway_id(2);
+  store_.write_key(make_shard_key(ShardId{1}), shard.SerializeAsString());
   restart_gateway();
   run_for(std::chrono::minutes(11));
   ++late_row.entered_count;
   ++late_row.queue_dropped_count;
   const Account later_copy({.key = Generation{1}, .gateways = {late_row}});
   connect_trunk(first_owner).send_records(trunk::FinalAccount{ShardId{1}, bundle_id, later_copy.encode_bytes()});
-  EXPECT_EQ(get_counters().down().queue_dropped_packets(), 5)
-      << "If it is fixed, expect 6 and remove its documented row.";
+  EXPECT_EQ(get_counters().down().queue_dropped_packets(), 6);
+
+  store_.apply_transaction({.writes = {{absent_key, std::nullopt}}});
+  run_for(std::chrono::minutes(21));
+  commit_epoch(5, Incarnation{});
+  run_for(1s);
+  EXPECT_GT(read_stored_account().get_sections().at(0).gateway_base.end_index, late_row.key.tenure_index);
+  EXPECT_EQ(get_counters().down().queue_dropped_packets(), 6);
 }
 
 TEST_F(GatewayCounters, SavesTheUsageOnRequest) {

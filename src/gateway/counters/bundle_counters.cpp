@@ -71,10 +71,10 @@ bool BundleCounters::merge_account(const Account& copy) {
   return account_.merge_account(copy);
 }
 
-void BundleCounters::fold_rows(uint64_t end_index) {
+void BundleCounters::fold_rows(std::optional<uint64_t> end_index) {
   const std::span terms = get_account().get_terms(writer_->generation);
   const Term end_term = std::exchange(fold_term_, terms.empty() ? Term() : terms.back().key);
-  account_.fold_rows(writer_->generation, end_index, end_term, writer_->key.process);
+  if (end_index) account_.fold_rows(writer_->generation, *end_index, end_term, writer_->key.process);
   account_.limit_rows(writer_->generation, writer_->key.process);
 }
 

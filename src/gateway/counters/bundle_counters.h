@@ -61,8 +61,10 @@ class BundleCounters {
 
   // Returns whether the account has changed.
   bool merge_account(const Account& copy);
-  // See Account::fold_rows(). Each call folds what the previous one saw.
-  void fold_rows(uint64_t end_index);
+  // See Account::fold_rows(). Each call folds what the previous one saw. Without `end_index` it only limits the rows.
+  void fold_rows(std::optional<uint64_t> end_index);
+  // Adds the counts of the packet path to the rows of the present CounterWriter.
+  void flush_counts() const;
 
   [[nodiscard]] const Account& get_account() const;
   // Returns the key and the `read_total` of this thread's latest row, once per row.
@@ -88,7 +90,6 @@ class BundleCounters {
     friend bool operator==(const RareCounts&, const RareCounts&) = default;
   };
 
-  void flush_counts() const;
   GatewayRow& get_own_row() const;
 
   // This and `added_` are not yet in this thread's GatewayRow.

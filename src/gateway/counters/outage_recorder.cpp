@@ -92,6 +92,10 @@ void OutageRecorder::update(bool is_preferred) {
   if (takeover_outage_ && shard_.replicator.get_fence().take_owner_copy_loss()) {
     pending_outages_.push_back(extend_outage(*takeover_outage_, max_copy_age + max_pending_age));
     takeover_outage_.reset();
+    // A handover may precede the commit, and the successor then lists the outage from this time.
+    const Duration age = (to_unix_ms(now) - pending_outages_.back().start_unix_ms()) * 1ms;
+    if (pending_outages_.back().start_unix_ms() != 0)
+      shard_.accounted_time = std::min(shard_.accounted_time, now - age);
   }
   // The gap may turn out to have begun before the latest complete round.
   if (probes.has_open_gap()) {

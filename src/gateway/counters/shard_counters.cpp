@@ -56,7 +56,7 @@ void ShardCounters::start_tenure(bool is_exact) {
     }
   }
   sweep_time_ = context_.now;
-  sweep_index_ = SIZE_MAX;
+  fold_time_ = context_.now + sweep_interval;
 }
 
 void ShardCounters::merge_counts(const witness::Counts& counts) {
@@ -67,7 +67,12 @@ void ShardCounters::merge_counts(const witness::Counts& counts) {
 
 void ShardCounters::poll(bool is_serving) {
   writer_.generation = Generation{context_.store.get_cluster_id()};
-  writer_.key.tenure_index = record_.get_record().tenure_index();
+  const uint64_t tenure_index = record_.get_record().tenure_index();
+  // The packets of a term belong to the row that the term names.
+  if (is_serving && tenure_index != writer_.key.tenure_index) {
+    for (const FencedBundle& bundle : fence_.get_bundles()) bundle.counters.flush_counts();
+  }
+  writer_.key.tenure_index = tenure_index;
   if (context_.now < next_report_time_ && !context_.is_stopping) return;
   next_report_time_ = context_.now + standby::heartbeat_interval;
   std::erase_if(writer_.activity_times,
@@ -77,15 +82,25 @@ void ShardCounters::poll(bool is_serving) {
   if (is_serving && store_.is_merged()) fold_rows();
 }
 
+// The standby reaches the servers, and has therefore reported its counts.
+bool ShardCounters::has_absent_predecessor() const {
+  const ledger::ShardRecord& record = record_.get_record();
+  return std::ranges::any_of(record.outages(), [&](const ledger::ShardOutage& outage) {
+    return outage.gateway_id() != record.holder_id() && outage.gateway_id() != record.standby_id() &&
+           context_.directory.is_registered(static_cast<GatewayId>(outage.gateway_id()));
+  });
+}
+
 void ShardCounters::fold_rows() {
+  if (has_absent_predecessor()) fold_time_ = context_.now + sweep_interval;
   if (context_.now >= sweep_time_) {
-    is_first_sweep_ = sweep_index_ == SIZE_MAX;
+    is_folding_ = context_.now >= fold_time_;
     sweep_time_ = context_.now + sweep_interval;
     sweep_index_ = 0;
   }
   const size_t end_index = std::min(sweep_index_ + max_swept_bundles_per_tick, fence_.get_bundle_count());
   for (; sweep_index_ < end_index; ++sweep_index_)
-    fence_.get_bundles()[sweep_index_].counters.fold_rows(is_first_sweep_ ? 0 : fold_end_index_);
+    fence_.get_bundles()[sweep_index_].counters.fold_rows(is_folding_ ? std::optional(fold_end_index_) : std::nullopt);
 }
 
 bool ShardCounters::is_saved(bool is_serving) const {

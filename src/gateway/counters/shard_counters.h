@@ -37,6 +37,8 @@ class ShardCounters {
 
  private:
   FencedBundle& get_counted_bundle(BundleId bundle_id);
+  // Returns whether a gateway that has failed as the holder may still have counts that it could not report.
+  [[nodiscard]] bool has_absent_predecessor() const;
   void fold_rows();
 
   ShardContext& context_;
@@ -53,9 +55,10 @@ class ShardCounters {
 
   // A sweep visits every bundle. It folds the rows that the previous one saw.
   TimePoint sweep_time_ = no_deadline;
-  // SIZE_MAX before the first sweep of a tenure.
-  size_t sweep_index_ = SIZE_MAX;
-  bool is_first_sweep_ = true;
+  size_t sweep_index_ = 0;
+  // A sweep that starts before this time only limits the number of rows.
+  TimePoint fold_time_ = no_deadline;
+  bool is_folding_ = false;
   // A sweep keeps the rows of this tenure and later ones. A replaced holder may be cut off for any time.
   uint64_t fold_end_index_ = 0;
 };
