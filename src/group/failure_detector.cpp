@@ -23,6 +23,9 @@ constexpr size_t max_sample_size = 32;
 constexpr Duration survey_delay = silence_timeout - 2 * heartbeat_interval;
 // The larger side's evictions commit within this time, if it runs and has the ledger.
 constexpr Duration smaller_side_delay = timing::progress_timeout;
+// A server that is cut off has noticed the loss of the ledger by then, so no eviction of its own waits for the return.
+constexpr Duration smallest_side_timeout = timing::commit_timeout + 2 * heartbeat_interval;
+
 // Slow heartbeats mean overload, under which an eviction only adds load. The silence timeout therefore grows by this
 // multiple of the slowest recent round trip above the tolerated one.
 constexpr int congestion_factor = 8;
@@ -30,12 +33,31 @@ constexpr Duration tolerated_round_trip_time = heartbeat_interval / 2;
 // The extension loses this fraction per heartbeat, which halves it in about a second.
 constexpr int extension_decay_divisor = 30;
 
+std::vector<ServerId> sort_ring(std::vector<ServerId> ids) {
+  std::ranges::sort(ids, {}, [](ServerId server_id) { return mix_bits(to_underlying(server_id)); });
+  return ids;
+}
+
+std::vector<ServerId> take_sample(std::vector<ServerId> ring) {
+  ring.resize(std::min(ring.size(), max_sample_size));
+  return ring;
+}
+
+// An evicted server answers with 0.
+Incarnation get_answered_incarnation(const Member& member) {
+  return member.is_active() ? member.get_incarnation() : Incarnation{};
+}
+
 }  // namespace
 
 void FailureDetector::handle_directory_change() {
-  std::vector<ServerId> ring = directory_.get_active_ids();
-  std::ranges::sort(ring, {}, [](ServerId server_id) { return mix_bits(to_underlying(server_id)); });
-  sample_ids_.assign(ring.begin(), ring.begin() + static_cast<ptrdiff_t>(std::min(ring.size(), max_sample_size)));
+  const std::vector<ServerId> ring = sort_ring(directory_.get_active_ids());
+  sample_ids_ = take_sample(ring);
+  std::vector<ServerId> server_ids;
+  for (const auto& [server_id, member] : directory_.get_members()) {
+    if (!member.record.has_left()) server_ids.push_back(server_id);
+  }
+  server_sample_ids_ = take_sample(sort_ring(std::move(server_ids)));
   const auto self = std::ranges::find(ring, context_.self_id);
   auto previous_targets = std::exchange(targets_, {});
   if (self == ring.end()) return;
@@ -137,12 +159,14 @@ void FailureDetector::survey_members() {
   });
   if (!is_evicted && !has_late_target) return surveyed_members_.clear();
   std::map<ServerId, SurveyedMember> members;
-  for (const ServerId id : sample_ids_) {
-    if (id == context_.self_id) continue;
+  std::vector<ServerId> ids = sample_ids_;
+  if (is_evicted) ids.insert(ids.end(), server_sample_ids_.begin(), server_sample_ids_.end());
+  for (const ServerId id : ids) {
+    if (id == context_.self_id || members.contains(id)) continue;
     const SurveyedMember* known = find_surveyed_member(id);
     const auto target = targets_.find(id);
     members[id] =
-        known != nullptr ? *known : SurveyedMember{directory_.find_member(id)->get_incarnation(), context_.now};
+        known != nullptr ? *known : SurveyedMember{get_answered_incarnation(*directory_.find_member(id)), context_.now};
     if (target == targets_.end()) send_heartbeat(id);
   }
   surveyed_members_ = std::move(members);
@@ -150,8 +174,9 @@ void FailureDetector::survey_members() {
 
 const FailureDetector::SurveyedMember* FailureDetector::find_surveyed_member(ServerId server_id) const {
   const auto entry = surveyed_members_.find(server_id);
-  const bool is_current =
-      entry != surveyed_members_.end() && directory_.is_active(server_id, entry->second.incarnation);
+  const Member* member = directory_.find_member(server_id);
+  const bool is_current = entry != surveyed_members_.end() && member != nullptr &&
+                          get_answered_incarnation(*member) == entry->second.incarnation;
   return is_current ? &entry->second : nullptr;
 }
 
@@ -166,12 +191,17 @@ size_t FailureDetector::count_reached_members() const {
   return std::ranges::count_if(sample_ids_, [this](ServerId id) { return is_reached(id); });
 }
 
+bool FailureDetector::reaches_over_a_third_of_servers() const {
+  return 3 * std::ranges::count_if(server_sample_ids_, [this](ServerId id) { return is_reached(id); }) >
+         std::ssize(server_sample_ids_);
+}
+
 // The first member of the sample breaks a tie. A side without a gateway could serve nobody.
 Duration FailureDetector::get_side_timeout() const {
   if (!context_.reaches_gateway) return lone_eviction_timeout + smaller_side_delay;
   const size_t count = count_reached_members();
   if (2 * count + (is_reached(sample_ids_.front()) ? 1 : 0) > sample_ids_.size()) return silence_timeout;
-  return 3 * count > sample_ids_.size() ? silence_timeout + smaller_side_delay : lone_eviction_timeout;
+  return 3 * count > sample_ids_.size() ? silence_timeout + smaller_side_delay : smallest_side_timeout;
 }
 
 // A monitor that has fallen silent together with the target has no vote.

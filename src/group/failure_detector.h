@@ -34,6 +34,8 @@ class FailureDetector {
   [[nodiscard]] bool has_silent_majority() const;
   // Requires that this server is evicted. It is true if the group has no member.
   [[nodiscard]] bool reaches_half_of_members() const { return 2 * count_reached_members() >= sample_ids_.size(); }
+  // Requires that this server is evicted. It counts the evicted servers too.
+  [[nodiscard]] bool reaches_over_a_third_of_servers() const;
 
  private:
   struct Target {
@@ -75,7 +77,9 @@ class FailureDetector {
   const Membership& membership_;
   Messenger& messenger_;
   std::map<ServerId, Target> targets_;
+  // Of the members, and of all servers that have not left.
   std::vector<ServerId> sample_ids_;
+  std::vector<ServerId> server_sample_ids_;
   // It is empty without a survey.
   std::map<ServerId, SurveyedMember> surveyed_members_;
   TimePoint next_heartbeat_time_ = distant_past;

@@ -26,15 +26,15 @@ Membership::Membership(ControlContext& context, const Directory& directory, ledg
       record_(std::move(record)),
       handle_eviction_(std::move(handle_eviction)) {}
 
-TimePoint Membership::poll(bool may_register) {
+TimePoint Membership::poll(RegistrationPermit permit) {
   const Revision stored_revision = directory_.get_member_revision(context_.self_id);
   // The watch may deliver an eviction together with the record's deletion, which has no revision.
   if (revision_ && stored_revision == 0 && directory_.get_highest_revision() >= *revision_)
     observe_own_revision(*revision_ + 1);
   observe_own_revision(stored_revision);
   if (is_member() || is_registering_ || is_leaving_) return no_deadline;
-  if (context_.now < hold_down_deadline_) return hold_down_deadline_;
-  if (may_register && directory_.is_loaded()) commit_registration();
+  if (permit != RegistrationPermit::at_once && context_.now < hold_down_deadline_) return hold_down_deadline_;
+  if (permit != RegistrationPermit::none && directory_.is_loaded()) commit_registration();
   return no_deadline;
 }
 

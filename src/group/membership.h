@@ -7,6 +7,9 @@
 
 namespace stackbond {
 
+// The hold-down protects the members' bundles from a server that keeps failing. It ends if no member works.
+enum class RegistrationPermit : uint8_t { none, after_hold_down, at_once };
+
 // This server's own member record: it registers, notices its eviction, and registers again after a hold-down.
 class Membership {
  public:
@@ -14,7 +17,7 @@ class Membership {
   Membership(ControlContext& context, const Directory& directory, ledger::MemberRecord record,
              std::function<void()> handle_eviction);
 
-  TimePoint poll(bool may_register);
+  TimePoint poll(RegistrationPermit permit);
   // Ends the membership for good. The peers then need no failure detection.
   void leave_group();
   // Reports a revision of the own member record, from any source. One above the registration ends the membership.

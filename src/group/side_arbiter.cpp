@@ -8,6 +8,9 @@ namespace {
 // Both the time for an answer and the pause after one. A side whose peers fail thus serves within the resume limit.
 constexpr Duration challenge_interval = 2 * timing::silence_timeout;
 
+// The value of a challenge from a side that could end any lease.
+constexpr std::string_view qualified_challenge = "qualified";
+
 }  // namespace
 
 SideArbiter::SideArbiter(ControlContext& context, const Directory& directory, const Membership& membership,
@@ -21,25 +24,35 @@ SideArbiter::SideArbiter(ControlContext& context, const Directory& directory, co
   context.start_watch(std::string(challenge_prefix), [this](const WatchUpdate& update) {
     const Revision revision = update.entries.empty() ? 0 : update.entries.back().revision;
     if (std::exchange(revision_, revision) != revision) change_time_ = context_.now;
+    is_challenger_qualified_ = revision != 0 && update.entries.back().value == qualified_challenge;
   });
 }
 
 void SideArbiter::poll(bool is_healthy, bool reaches_every_shard) {
   if (is_committing_ || !is_healthy || !context_.has_quorum()) return;
-  if (revision_ == 0) {
-    if (!is_separated() || context_.now < change_time_ + challenge_interval) return;
+  if (is_separated()) {
+    if (has_open_challenge()) return;
+    const bool is_qualified = context_.reaches_gateway && failure_detector_.reaches_over_a_third_of_servers();
+    // A qualified side goes first.
+    if (context_.now < change_time_ + challenge_interval / (is_qualified ? 2 : 1)) return;
     change_time_ = context_.now;
-    commit_challenge(std::to_string(to_underlying(context_.self_id)));
-  } else if (membership_.is_established() && context_.reaches_gateway && answered_revision_ != revision_ &&
-             (reaches_every_shard || are_over_a_third_members())) {
+    commit_challenge(std::string(is_qualified ? qualified_challenge : "unqualified"));
+  } else if (revision_ != 0 && membership_.is_established() && context_.reaches_gateway &&
+             answered_revision_ != revision_ &&
+             (!is_challenger_qualified_ || reaches_every_shard || are_over_a_third_members())) {
     answered_revision_ = revision_;
     commit_challenge(std::nullopt);
   }
 }
 
-bool SideArbiter::permits_registration() const {
-  return !is_separated() || (revision_ != 0 && context_.now >= change_time_ + challenge_interval);
+RegistrationPermit SideArbiter::get_permit() const {
+  if (!is_separated()) return RegistrationPermit::after_hold_down;
+  const bool is_unanswered = has_open_challenge() && context_.now >= change_time_ + challenge_interval;
+  return is_unanswered ? RegistrationPermit::at_once : RegistrationPermit::none;
 }
+
+// A challenge from before this server's eviction may have been left by the side that has evicted it.
+bool SideArbiter::has_open_challenge() const { return revision_ > directory_.get_member_revision(context_.self_id); }
 
 // The members answer heartbeats at the address of the record.
 bool SideArbiter::is_separated() const {

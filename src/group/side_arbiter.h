@@ -8,6 +8,8 @@ namespace stackbond {
 //
 // An evicted server that does not reach the members writes a *challenge* to the ledger, which any working member
 // deletes. The server registers again only when it reaches the members, or when they have left a challenge unanswered.
+// Members that cannot serve leave that of a *qualified* side unanswered, which has a gateway and over a third of the
+// servers. They answer any other, because two sides that both cannot end a lease would only evict each other in turn.
 class SideArbiter {
  public:
   SideArbiter(ControlContext& context, const Directory& directory, const Membership& membership,
@@ -15,10 +17,11 @@ class SideArbiter {
 
   // The polls of the FailureDetector are frequent enough for it.
   void poll(bool is_healthy, bool reaches_every_shard);
-  [[nodiscard]] bool permits_registration() const;
+  [[nodiscard]] RegistrationPermit get_permit() const;
 
  private:
   [[nodiscard]] bool is_separated() const;
+  [[nodiscard]] bool has_open_challenge() const;
   [[nodiscard]] bool are_over_a_third_members() const;
   void commit_challenge(std::optional<std::string> value);
 
@@ -32,6 +35,7 @@ class SideArbiter {
   // When this server saw that revision, or began a commit.
   TimePoint change_time_;
   Revision answered_revision_ = 0;
+  bool is_challenger_qualified_ = false;
   bool is_committing_ = false;
 };
 

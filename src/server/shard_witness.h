@@ -17,7 +17,7 @@ class ShardWitness {
   void apply_shard_records(const WatchUpdate& update, TimePoint now);
   // `cluster_id` is that of the watched store. Returns false if `message` is malformed.
   bool handle_message(StreamId stream_id, SecureStream& stream, ByteView message, uint64_t cluster_id, TimePoint now);
-  // Returns when any gateway last sent one.
+  // Returns when a gateway that could serve last sent one.
   [[nodiscard]] TimePoint get_heartbeat_time() const { return heartbeat_time_; }
 
  private:

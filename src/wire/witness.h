@@ -25,7 +25,9 @@ struct Heartbeat {
   // A random number that the thread draws at its start.
   Incarnation sender{};
   std::vector<HeldShard> shards;
-  STACKBOND_FIELDS(send_time, sender, shards);
+  // The thread has no trunk or no path to the core.
+  bool is_unusable = false;
+  STACKBOND_FIELDS(send_time, sender, shards, is_unusable);
 };
 
 // The two ages are in microseconds.

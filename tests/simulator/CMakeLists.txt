@@ -34,15 +34,8 @@ add_test(NAME Simulator.GivesTheSameResultInEveryProcess
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/compare_runs.sh $<TARGET_FILE:stackbond-lab>)
 set_tests_properties(Simulator.PassesRegressionSeeds Simulator.PassesStoredPlans
   Simulator.GivesTheSameResultInEveryProcess PROPERTIES LABELS simulator)
-# At least one of the plan's seeds must show the failure of its row in docs/known-issues.md.
-function(add_known_issue_plan name seed_count failure_kind)
-  add_test(NAME Simulator.KnownIssue.${name}
-    COMMAND stackbond-lab simulate-plan --count ${seed_count} ${CMAKE_CURRENT_SOURCE_DIR}/known_issues/${name}.json)
-  set_tests_properties(Simulator.KnownIssue.${name} PROPERTIES LABELS simulator
-    PASS_REGULAR_EXPRESSION "FAILED with ${failure_kind}=" FAIL_REGULAR_EXPRESSION "safety failure: [1-9]")
-endfunction()
-if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
-  add_known_issue_plan(partitions_and_drains_lose_uncounted_packet 64 uncounted_loss)
-  add_known_issue_plan(larger_side_has_no_trunks 2 resume_time)
-  add_known_issue_plan(site_stays_at_cut_off_zone 8 resume_time)
-endif()
+# The gate of the stored plans tolerates some late seeds. These plans missed a time limit with every seed, and may not.
+set(strict_plan_files larger_side_has_no_trunks site_stays_at_cut_off_zone)
+list(TRANSFORM strict_plan_files REPLACE ".+" "${CMAKE_CURRENT_SOURCE_DIR}/plans/\\0.json")
+add_test(NAME Simulator.PassesStoredPlansInTime COMMAND stackbond-lab simulate-plan --count 8 ${strict_plan_files})
+set_tests_properties(Simulator.PassesStoredPlansInTime PROPERTIES LABELS simulator)

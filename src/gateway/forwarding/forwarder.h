@@ -53,6 +53,8 @@ class Forwarder {
   void open_shard(ShardId shard_id, TimePoint now);
   // Ends every term of the shard and settles its counters. The fence keeps its bundles.
   void close_shard(ShardId shard_id);
+  // Ends the terms of an open shard. Their owners attach again when it has a lease.
+  void close_terms(ShardId shard_id) { detach_owners(get_shard(shard_id), std::nullopt, trunk::SignalKind::close); }
   // Returns whether the shard has unconfirmed writes that close_shard() would not cancel.
   [[nodiscard]] bool may_have_waiting_writes(ShardId shard_id) const {
     return path_.is_usable() && upstream_.has_unsettled_entry(shard_id);

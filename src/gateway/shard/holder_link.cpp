@@ -32,7 +32,7 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   update_heartbeat_time(heartbeat);
   // A heartbeat that has waited during a stall of this thread has an unknown age.
   if (context.now >= context.health.get_stale_packet_time())
-    shard_.accounted_time = standby::decode_age(heartbeat.accounted_age, heartbeat_time_);
+    shard_.accounted_time = standby::decode_age(heartbeat.accounted_age, heartbeat_time_ - round_trip_);
   shard_.last_grant_time = context.now;
   shard_.start_reading_notices();
   if (heartbeat.is_replica_complete) shard_.replicated_tenure = tenure_;
@@ -51,6 +51,7 @@ void HolderLink::update_heartbeat_time(const standby::Heartbeat& heartbeat) {
   if (clock_offsets_.size() == max_clock_offset_count) clock_offsets_.erase(clock_offsets_.begin());
   clock_offsets_.push_back(shard_.context.now.time_since_epoch() - send_time);
   heartbeat_time_ = TimePoint(send_time + std::ranges::min(clock_offsets_));
+  round_trip_ = std::min(Duration(heartbeat.round_trip), standby::response_timeout);
 }
 
 void HolderLink::handle_record(const standby::Handover& handover) {
@@ -61,7 +62,7 @@ void HolderLink::handle_record(const standby::Handover& handover) {
   shard_.peer_receiver.expect_forwarder(shard_.record.get_holder_id());
   // The record has no send time. It was sent after the last heartbeat, so this bound holds for any delay.
   const TimePoint min_accounted_time =
-      std::max(shard_.accounted_time, standby::decode_age(handover.accounted_age, heartbeat_time_));
+      std::max(shard_.accounted_time, standby::decode_age(handover.accounted_age, heartbeat_time_ - round_trip_));
   if (phase_time_ >= shard_.context.health.get_stale_packet_time())
     shard_.accounted_time = standby::decode_age(handover.accounted_age, phase_time_);
   has_unlisted_outage_ = shard_.accounted_time < phase_time_ - 2 * standby::heartbeat_interval;

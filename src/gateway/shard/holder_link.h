@@ -51,8 +51,9 @@ class HolderLink {
   ShardState& shard_;
   Incarnation tenure_;
   OutgoingStream stream_;
-  // The send time of the last heartbeat, on this host's clock.
+  // The send time of the last heartbeat, on this host's clock. It is too late by less than `round_trip_`.
   TimePoint heartbeat_time_;
+  Duration round_trip_{};
   // The arrival time minus Heartbeat::send_time, for the most recent heartbeats.
   std::vector<Duration> clock_offsets_;
   // A read that began after the shard's record had `probed_revision_`. Its answer confirms that revision.

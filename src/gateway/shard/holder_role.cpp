@@ -73,6 +73,12 @@ bool HolderRole::has_standby_grant() const {
   return has_responsive_standby() && granting_standby_id_ == shard_.record.get_standby_id();
 }
 
+bool HolderRole::is_outvoted() const {
+  return is_isolated() && context_.directory.get_gateway_count() > 1 &&
+         context_.health.measure_silence(start_time_) >= timing::silence_timeout &&
+         !shard_.get_group_reach().reaches_quorum(Voters::from_record(shard_.record.get_record()).witness_ids);
+}
+
 bool HolderRole::is_isolated() const { return !context_.store.has_quorum() && may_be_replaced(); }
 
 TimePoint HolderRole::poll() {
@@ -85,6 +91,8 @@ TimePoint HolderRole::poll() {
   TimePoint deadline = std::min(release_queued_packets(), shard_.quarantine.poll(context_.now));
   outages_.update(!may_be_replaced() || context_.is_stopping);
   if (!is_suspending()) {
+    // Its owners then stop answering their sites, which search for a side that has the ledger.
+    if (is_outvoted()) context_.forwarder.close_terms(shard_.id);
     update_voters();
     if (granting_standby_id_ != shard_.record.get_standby_id() && is_isolated()) close_link();
     apply_placement(decide_placement(collect_placement_input()));
@@ -161,7 +169,7 @@ bool HolderRole::has_responsive_standby() const {
 }
 
 bool HolderRole::is_unreachable() const {
-  return !link_ && context_.own_health.lacks_trunks &&
+  return !link_ && context_.health.measure_trunk_absence() > standby::lease_duration &&
          context_.health.measure_silence(std::max(start_time_, standby_grant_time_)) > standby::lease_duration &&
          context_.store.has_quorum() && context_.directory.get_gateway_count() > 1;
 }
@@ -197,6 +205,7 @@ PlacementInput HolderRole::collect_placement_input() const {
       .has_complete_replica = link_->get_grant().has_complete_replica,
       .responsive_duration =
           has_responsive_standby() ? std::optional(now - link_->get_responsive_time()) : std::nullopt,
+      .has_recent_grant = now - link_->get_grant_time() < standby::response_timeout,
       .outranks_holder = directory.get_rank(shard_.id, id) < directory.get_rank(shard_.id, shard_.get_self_id()),
       .is_first_choice =
           is_vacant && (link_->get_start_time() >= shard_.change_time || shard_.get_standby_rank(id) == 0)};

@@ -24,6 +24,8 @@ class HolderRole {
   [[nodiscard]] bool may_be_replaced() const;
   // Returns whether no trunk and no standby reaches this holder, although it reaches servers and the ledger.
   [[nodiscard]] bool is_unreachable() const;
+  // Returns whether it has lost its lease, and reaches neither the ledger nor enough witnesses for another.
+  [[nodiscard]] bool is_outvoted() const;
   [[nodiscard]] bool is_suspending() const { return is_suspending_; }
   // Returns whether the owners have suspended their trunks for a handover, or have had the time to.
   [[nodiscard]] bool is_suspended() const;

@@ -60,7 +60,7 @@ std::optional<HandoverReason> find_failure(const PlacementInput& input, const Pl
   const GatewayHealth& holder = input.holder;
   const GatewayHealth& standby = peer.health;
   // A lossy link delays the grants too, and any other fault needs a current one to exclude a common cause.
-  if (!peer.responsive_duration && !holder.has_late_trunk) return std::nullopt;
+  if (!peer.responsive_duration && !(holder.has_late_trunk && peer.has_recent_grant)) return std::nullopt;
   if (!input.has_lease && holder.has_lost_ledger) return HandoverReason::no_lease_and_no_ledger;
   const bool is_path_down = holder.path_quality == PathQuality::none;
   const bool has_trunks = standby.working_trunk_count > 0 || holder.working_trunk_count == 0;

@@ -60,6 +60,8 @@ struct PlacementPeer {
   bool has_complete_replica = false;
   // For how long no Grant has been late. Nothing while one is.
   std::optional<Duration> responsive_duration;
+  // A Grant has just arrived, however late it was.
+  bool has_recent_grant = false;
   // The ranking prefers it to the holder.
   bool outranks_holder = false;
   // No better candidate can be on its way: it is the best standby of the ranking, or has offered after the vacancy

@@ -145,9 +145,9 @@ void Shard::end_served_tenure() {
 void Shard::request_lease() {
   const auto* acquiring = std::get_if<AcquiringRole>(&role_);
   witness::HeldShard held{state_.id};
-  // Without its requests, the witnesses report an unreachable holder as silent and another gateway replaces it.
-  if (const auto* holder = std::get_if<HolderRole>(&role_); holder != nullptr && !holder->is_unreachable())
-    held = {state_.id, served_tenure_};
+  const auto* holder = std::get_if<HolderRole>(&role_);
+  // Without its requests, the witnesses report a holder that cannot serve as silent, and another gateway replaces it.
+  if (holder != nullptr && !holder->is_unreachable() && !holder->is_outvoted()) held = {state_.id, served_tenure_};
   if (acquiring != nullptr && acquiring->is_committed()) held.tenure = acquiring->get_tenure();
   context_.witnesses.set_held_shard(held, is_serving() ? state_.accounted_time : distant_past);
 }
@@ -290,7 +290,12 @@ std::optional<TimePoint> Shard::poll_role(HandoverRole& role) {
   if (context_.now >= wait_start + timeout) role.link->close();
   if (!role.link->is_closed()) return deadline;
   const bool may_resume = role.link->is_aborted() && served_tenure_ == state_.record.get_tenure();
-  return may_resume ? resume_tenure() : become_idle();
+  if (may_resume) return resume_tenure();
+  // The standby has had the time for a takeover by then.
+  const TimePoint max_acquisition_time = wait_start + handover_timeout;
+  become_idle();
+  state_.acquisition_time = std::min(state_.acquisition_time, max_acquisition_time);
+  return std::nullopt;
 }
 
 void Shard::update_diversion() {

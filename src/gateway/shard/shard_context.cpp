@@ -4,6 +4,10 @@
 
 namespace stackbond {
 
+bool ShardContext::can_serve() const {
+  return health.measure_trunk_absence() < standby::response_timeout && own_health.path_quality != PathQuality::none;
+}
+
 void ShardContext::update_own_health() {
   own_health = {.path_quality = path.get_quality(),
                 .lasting_path_quality = path.get_lasting_quality(),

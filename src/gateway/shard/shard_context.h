@@ -17,6 +17,8 @@ namespace stackbond {
 // What the shards of one gateway thread share.
 struct ShardContext {
   void update_own_health();
+  // Returns whether this thread has trunks and a path to the core.
+  [[nodiscard]] bool can_serve() const;
 
   const GatewayOptions& options;
   Store& store;

@@ -25,10 +25,14 @@ bool GroupReach::reaches_over_a_third(std::span<const ServerId> ids) const {
   return ids.empty() || 3 * count_responsive_ids(*this, ids) > ids.size();
 }
 
+bool GroupReach::reaches_quorum(std::span<const ServerId> ids) const {
+  return !ids.empty() && count_responsive_ids(*this, ids) >= get_witness_quorum(ids.size());
+}
+
 Voters select_initial_voters(const GroupReach& reach) {
   const std::span<const ServerId> ids = reach.registered_ids;
-  const bool has_quorum = !ids.empty() && count_responsive_ids(reach, ids) >= get_witness_quorum(ids.size());
-  const ledger::LeaseFallback shared_fallback = has_quorum ? ledger::FALLBACK_NONE : ledger::FALLBACK_LEDGER;
+  const ledger::LeaseFallback shared_fallback =
+      reach.reaches_quorum(ids) ? ledger::FALLBACK_NONE : ledger::FALLBACK_LEDGER;
   return {{ids.begin(), ids.end()}, reach.gateway_count <= 1 ? ledger::FALLBACK_PROBES : shared_fallback};
 }
 

@@ -55,6 +55,8 @@ struct GroupReach {
 
   // Returns whether over a third of `ids` respond, or there are none.
   [[nodiscard]] bool reaches_over_a_third(std::span<const ServerId> ids) const;
+  // Returns whether enough of `ids` respond to grant a lease.
+  [[nodiscard]] bool reaches_quorum(std::span<const ServerId> ids) const;
 };
 
 // Returns the voters of a new tenure. Every server is a witness, so that any side with over a third of them can take

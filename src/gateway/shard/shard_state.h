@@ -48,10 +48,11 @@ struct ShardState {
     const StandbyOrder named_order(record.get_record().standby_fitness(), named_standby_rank);
     return is_vacant || StandbyOrder(fitness, own_standby_rank) < named_order ? offer_time : no_deadline;
   }
-  // A gateway that drains or has no trunk replaces a silent holder only after every other gateway could have.
+  // A gateway that drains replaces a silent holder only after every other gateway could have. One that cannot serve
+  // goes last.
   [[nodiscard]] Duration get_drain_delay() const {
-    if (context.is_draining) return 2 * standby::lease_duration;
-    return context.health.measure_trunk_absence() >= standby::response_timeout ? standby::lease_duration : 0s;
+    if (!context.can_serve()) return standby::lease_duration + standby::response_timeout;
+    return context.is_draining ? standby::lease_duration : 0s;
   }
   [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id) const {
     return context.directory.get_standby_rank(id, record.get_holder_id(), gateway_id);

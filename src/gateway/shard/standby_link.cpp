@@ -33,6 +33,8 @@ void StandbyLink::handle_record(const standby::Grant& grant) {
   --unanswered_heartbeat_count_;
   if (context_.now - lease_start_ > standby::response_timeout) responsive_time_ = context_.now;
   lease_start_ = std::min(TimePoint(Duration(grant.send_time)), context_.now);
+  grant_time_ = context_.now;
+  round_trip_ = std::min(round_trip_.value_or(standby::response_timeout), grant_time_ - lease_start_);
 }
 
 void StandbyLink::handle_record(const standby::HandoverCommitted& commit) {
@@ -69,7 +71,8 @@ TimePoint StandbyLink::poll_replication() {
   writer_.append_record(
       standby::Heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()),
                          shard_.replicator.is_replica_complete(), !context_.is_draining && !context_.store.has_quorum(),
-                         standby::encode_age(accounted_time, context_.now)},
+                         standby::encode_age(accounted_time, context_.now),
+                         static_cast<uint64_t>(round_trip_.value_or(0s).count())},
       *stream_);
   return next_heartbeat_time_;
 }

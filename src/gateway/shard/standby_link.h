@@ -32,6 +32,8 @@ class StandbyLink {
   [[nodiscard]] const standby::Grant& get_grant() const { return grant_; }
   // Returns when the latest answered heartbeat was sent.
   [[nodiscard]] TimePoint get_lease_start() const { return lease_start_; }
+  // Returns when its answer arrived.
+  [[nodiscard]] TimePoint get_grant_time() const { return grant_time_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   // Returns since when no grant has been late.
   [[nodiscard]] TimePoint get_responsive_time() const { return responsive_time_; }
@@ -59,6 +61,8 @@ class StandbyLink {
   TimePoint start_time_;
   TimePoint responsive_time_;
   TimePoint lease_start_ = distant_past;
+  TimePoint grant_time_ = distant_past;
+  std::optional<Duration> round_trip_;
   TimePoint next_heartbeat_time_ = distant_past;
   int unanswered_heartbeat_count_ = 0;
   bool has_keepalive_answer_ = false;

@@ -100,7 +100,9 @@ struct Heartbeat {
   bool is_standby_required = false;
   // Of ShardState::accounted_time.
   std::optional<uint64_t> accounted_age;
-  STACKBOND_FIELDS(send_time, is_replica_complete, is_standby_required, accounted_age);
+  // The lowest of the connection, in microseconds. The standby cannot measure how long a heartbeat was under way.
+  uint64_t round_trip = 0;
+  STACKBOND_FIELDS(send_time, is_replica_complete, is_standby_required, accounted_age, round_trip);
 };
 
 struct BundleState {

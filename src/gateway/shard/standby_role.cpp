@@ -56,6 +56,8 @@ TimePoint StandbyRole::get_takeover_time() const {
   if (!shard_.record.get_record().is_takeover_allowed() || !context.store.has_quorum()) return no_deadline;
   TimePoint silence_start = shard_.holder_silence_time;
   if (silence_start != no_deadline) {
+    // The servers report a silence late by this time, which a standby needs to go first.
+    if (shard_.record.get_standby_id() == GatewayId{}) silence_start -= timing::silence_timeout;
     silence_start =
         std::max({silence_start + shard_.get_drain_delay(), shard_.last_grant_time, shard_.last_refusal_time}) +
         static_cast<int>(shard_.own_standby_rank) * offer_retry_delay;

@@ -113,6 +113,7 @@ void WitnessLinks::select_count_keepers() {
 
 Bytes WitnessLinks::make_heartbeat(const Link& link) const {
   witness::Heartbeat heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()), sender_};
+  heartbeat.is_unusable = !context_.can_serve();
   // The server may still read the heartbeat. A grant that this thread cannot read would only prevent a takeover.
   if (link.is_answer_unreadable) return witness::Records::encode_message(heartbeat);
   for (const auto& [shard_id, entry] : held_shards_) {
