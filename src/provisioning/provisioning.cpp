@@ -374,6 +374,12 @@ std::optional<Subscriber> find_subscriber(LedgerClient& client, const std::strin
   return stored.bundle_revision != 0 ? std::optional(std::move(stored.subscriber)) : std::nullopt;
 }
 
+Subscriber get_subscriber(LedgerClient& client, const std::string& name) {
+  std::optional<Subscriber> subscriber = find_subscriber(client, name);
+  if (!subscriber) throw std::runtime_error(fmt::format("no subscriber is named {}", name));
+  return *std::move(subscriber);
+}
+
 std::vector<Subscriber> list_subscribers(LedgerClient& client, const SubscriberPage& page) {
   std::vector<Subscriber> subscribers;
   const auto add_subscriber = [&](BundleId id, ledger::BundleRecord record) {

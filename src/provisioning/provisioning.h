@@ -49,6 +49,8 @@ inline std::vector<Subscriber> add_subscribers(LedgerClient& client, const std::
 
 // Returns nothing if no subscriber has `name`. A removed subscriber keeps its name until another one is added under it.
 std::optional<Subscriber> find_subscriber(LedgerClient& client, const std::string& name);
+// Throws std::runtime_error instead.
+Subscriber get_subscriber(LedgerClient& client, const std::string& name);
 
 struct SubscriberPage {
   bool includes_removed = false;

@@ -1,4 +1,4 @@
-#include "ctl/cli/channel_history.h"
+#include "operations/channel_history.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "ctl/cli/diagnosis.h"
+#include "operations/diagnosis.h"
 
 #include <gmock/gmock.h>
 

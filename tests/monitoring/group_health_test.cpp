@@ -1,4 +1,4 @@
-#include "ctl/cli/group_health.h"
+#include "operations/group_health.h"
 
 #include <absl/strings/match.h>
 #include <gmock/gmock.h>

@@ -1,4 +1,4 @@
-#include "ctl/cli/holder_retry.h"
+#include "operations/holder_retry.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "ctl/cli/holder_watch.h"
+#include "operations/holder_watch.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "ctl/cli/path_health.h"
+#include "operations/path_health.h"
 
 #include <gmock/gmock.h>
 

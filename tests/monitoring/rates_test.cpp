@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "ctl/cli/group_activity.h"
+#include "operations/group_activity.h"
 #include "server/channel_rate_meter.h"
 
 namespace stackbond::ctl {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "ctl/cli/radius_commands.h"
+#include "operations/radius_instances.h"
 #include "radius/daemon/corrected_clock.h"
 #include "radius/leader_lease.h"
 #include "tests/radius/radius_group.h"

@@ -1,4 +1,4 @@
-#include "ctl/setup/zone_risks.h"
+#include "operations/zone_risks.h"
 
 #include <gmock/gmock.h>
 

@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include "agent/daemon/agent_config.h"
-#include "ctl/cli/context.h"
 #include "ctl/setup/group_plan.h"
 #include "gateway/daemon/gateway_config.h"
+#include "operations/context.h"
 #include "provisioning/radius_config.h"
 #include "server/daemon/server_config.h"
 #include "supervisor/daemon/supervisor_config.h"

@@ -7,9 +7,9 @@
 
 #include <thread>
 
-#include "ctl/cli/group_view.h"
 #include "ctl/maintenance.h"
 #include "ledger/keys.h"
+#include "operations/group_view.h"
 
 namespace stackbond::ctl {
 namespace {

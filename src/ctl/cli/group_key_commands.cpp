@@ -4,10 +4,10 @@
 
 #include <future>
 
-#include "ctl/cli/group_view.h"
 #include "ledger/keys.h"
 #include "ledger/session_secret.h"
 #include "monitoring/management_client.h"
+#include "operations/group_view.h"
 
 namespace stackbond::ctl {
 namespace {

@@ -2,8 +2,8 @@
 
 // The commands that accompany a change of the group key (docs/operations.md).
 
-#include "ctl/cli/context.h"
-#include "ctl/cli/report.h"
+#include "operations/context.h"
+#include "operations/report.h"
 
 namespace stackbond::ctl {
 

@@ -4,7 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "ctl/cli/subscriber_usage.h"
+#include "operations/subscriber_usage.h"
 #include "provisioning/clock_query.h"
 #include "provisioning/history.h"
 #include "provisioning/subscriber_change.h"

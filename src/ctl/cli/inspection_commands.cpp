@@ -3,13 +3,13 @@
 #include <absl/time/clock.h>
 #include <unistd.h>
 
-#include "ctl/cli/capture_command.h"
-#include "ctl/cli/channel_history.h"
 #include "ctl/cli/config_check.h"
 #include "ctl/cli/show_commands.h"
 #include "ctl/cli/subscriber_arguments.h"
 #include "ctl/cli/web_command.h"
 #include "net/signals.h"
+#include "operations/capture_command.h"
+#include "operations/channel_history.h"
 
 namespace stackbond::ctl {
 namespace {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "ctl/cli/context.h"
-#include "ctl/cli/report.h"
+#include "operations/context.h"
+#include "operations/report.h"
 
 namespace stackbond::ctl {
 

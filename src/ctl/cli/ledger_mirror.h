@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "ctl/cli/group_observation.h"
+#include "operations/group_observation.h"
 
 namespace stackbond::ctl {
 

@@ -14,12 +14,12 @@
 #include "ctl/cli/maintenance_commands.h"
 #include "ctl/cli/outage_policy_commands.h"
 #include "ctl/cli/profile_commands.h"
-#include "ctl/cli/provisioning_commands.h"
 #include "ctl/cli/radius_commands.h"
 #include "ctl/cli/setup_commands.h"
 #include "ctl/cli/show_commands.h"
 #include "ctl/cli/subscriber_arguments.h"
 #include "net/network_namespace.h"
+#include "operations/provisioning_commands.h"
 
 namespace stackbond::ctl {
 namespace {

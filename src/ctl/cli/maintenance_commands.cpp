@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "ctl/cli/gateway_drain.h"
-#include "ctl/cli/group_view.h"
 #include "ctl/maintenance.h"
+#include "operations/group_view.h"
 
 namespace stackbond::ctl {
 namespace {

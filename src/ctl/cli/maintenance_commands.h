@@ -1,7 +1,7 @@
 #pragma once
 
-#include "ctl/cli/context.h"
-#include "ctl/cli/report.h"
+#include "operations/context.h"
+#include "operations/report.h"
 
 namespace stackbond::ctl {
 

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "ctl/cli/site_description.h"
-#include "ctl/cli/subscriber_commands.h"
+#include "operations/site_description.h"
+#include "operations/subscriber_commands.h"
 #include "provisioning/profiles.h"
 
 namespace stackbond::ctl {

@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "ctl/cli/report.h"
+#include "operations/report.h"
 
 namespace stackbond::ctl {
 

@@ -2,11 +2,11 @@
 
 #include <thread>
 
-#include "ctl/cli/bundle_inspection.h"
-#include "ctl/cli/group_activity.h"
-#include "ctl/cli/process_list.h"
 #include "ctl/cli/show_commands.h"
 #include "net/group_key_watcher.h"
+#include "operations/bundle_inspection.h"
+#include "operations/group_activity.h"
+#include "operations/process_list.h"
 
 namespace stackbond::ctl {
 namespace {

@@ -1,10 +1,10 @@
 #include <fmt/format.h>
 
-#include "ctl/cli/bundle_inspection.h"
-#include "ctl/cli/channel_history.h"
-#include "ctl/cli/process_list.h"
 #include "ctl/cli/show_commands.h"
-#include "ctl/cli/site_description.h"
+#include "operations/bundle_inspection.h"
+#include "operations/channel_history.h"
+#include "operations/process_list.h"
+#include "operations/site_description.h"
 
 namespace stackbond::ctl {
 namespace {
@@ -96,12 +96,6 @@ std::string format_direction(const Json& counters) {
                      format_value(counters["lost_packets"]),
                      reasons.empty() ? "" : fmt::format(" ({})", fmt::join(reasons, ", ")),
                      format_value(counters["queue_dropped_packets"]));
-}
-
-Subscriber get_subscriber(LedgerClient& client, const std::string& name) {
-  std::optional<Subscriber> subscriber = find_subscriber(client, name);
-  if (!subscriber) throw std::runtime_error(fmt::format("no subscriber is named {}", name));
-  return *std::move(subscriber);
 }
 
 Report run_show_bundles(Context& context, const SubscriberPage& page) {

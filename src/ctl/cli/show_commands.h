@@ -5,7 +5,8 @@
 
 #include <string>
 
-#include "ctl/cli/group_view.h"
+#include "operations/channel_history.h"
+#include "operations/group_view.h"
 
 namespace stackbond::ctl {
 
@@ -29,8 +30,6 @@ struct TopOptions {
 
 Report run_top(Context& context, const TopOptions& options);
 
-// Throws std::runtime_error if no subscriber has `name`.
-Subscriber get_subscriber(LedgerClient& client, const std::string& name);
 // Formats the result of describe_direction(), or null.
 std::string format_direction(const Json& counters);
 

@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 
-#include "ctl/cli/group_health.h"
-#include "ctl/cli/process_list.h"
 #include "ctl/cli/show_commands.h"
-#include "ctl/setup/zone_risks.h"
+#include "operations/group_health.h"
+#include "operations/process_list.h"
+#include "operations/zone_risks.h"
 
 namespace stackbond::ctl {
 namespace {

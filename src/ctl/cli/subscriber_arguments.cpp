@@ -4,9 +4,9 @@
 
 #include <CLI/CLI.hpp>
 
-#include "ctl/cli/site_description.h"
-#include "ctl/cli/subscriber_commands.h"
-#include "ctl/cli/subscriber_usage.h"
+#include "operations/site_description.h"
+#include "operations/subscriber_commands.h"
+#include "operations/subscriber_usage.h"
 #include "provisioning/profiles.h"
 #include "provisioning/subscriber_csv.h"
 

@@ -3,8 +3,8 @@
 #include <CLI/App.hpp>
 #include <functional>
 
-#include "ctl/cli/context.h"
-#include "ctl/cli/report.h"
+#include "operations/context.h"
+#include "operations/report.h"
 #include "provisioning/provisioning.h"
 
 namespace stackbond::ctl {

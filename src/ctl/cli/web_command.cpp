@@ -9,16 +9,16 @@
 #include <semaphore>
 
 #include "base/standard_error.h"
-#include "ctl/cli/bundle_inspection.h"
-#include "ctl/cli/channel_history.h"
-#include "ctl/cli/group_activity.h"
-#include "ctl/cli/group_health.h"
 #include "ctl/cli/ledger_mirror.h"
 #include "ctl/cli/subscriber_search.h"
 #include "ctl/cli/web_assets.h"
 #include "ledger/keys.h"
 #include "monitoring/metric_list.h"
 #include "net/group_key_watcher.h"
+#include "operations/bundle_inspection.h"
+#include "operations/channel_history.h"
+#include "operations/group_activity.h"
+#include "operations/group_health.h"
 
 namespace stackbond::ctl {
 namespace {

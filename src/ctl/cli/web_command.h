@@ -2,9 +2,9 @@
 
 #include <functional>
 
-#include "ctl/cli/context.h"
-#include "ctl/cli/report.h"
 #include "monitoring/http_server.h"
+#include "operations/context.h"
+#include "operations/report.h"
 
 namespace stackbond::ctl {
 

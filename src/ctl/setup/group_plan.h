@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/config_file.h"
-#include "ctl/setup/zone_risks.h"
+#include "operations/zone_risks.h"
 #include "provisioning/radius_config.h"
 
 namespace stackbond {

@@ -1,0 +1,2 @@
+stackbond_add_library(operations . stackbond_provisioning stackbond_agent_daemon stackbond_supervisor
+  nlohmann_json::nlohmann_json)

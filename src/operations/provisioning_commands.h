@@ -1,0 +1,34 @@
+#pragma once
+
+// The commands `key`, `pool` and `server`. Invalid arguments throw std::invalid_argument.
+
+#include <filesystem>
+#include <string>
+
+#include "operations/context.h"
+#include "operations/report.h"
+#include "provisioning/provisioning.h"
+
+namespace stackbond::ctl {
+
+// An empty `ipv6_prefix` gives a pool without IPv6.
+// If `gateway_id` and `shard_count` are both 0, the pool gets the default number of shards.
+Pool parse_pool(const std::string& ipv4_prefix, const std::string& ipv6_prefix, GatewayId gateway_id,
+                uint32_t shard_count);
+
+// Returns the keys "name", "id", "address", "ipv6_prefix" and "shard_id". "gateway_id" is a deprecated name of the
+// last.
+Json describe_subscriber(const Subscriber& subscriber);
+
+// Adds a warning for each pool whose gateway is not among the registered `gateways`.
+void warn_of_unknown_gateways(LedgerClient& client, const std::map<GatewayId, ledger::GatewayRecord>& gateways,
+                              std::vector<std::string>& warnings);
+
+Report run_key_generate(const std::filesystem::path& path);
+Report run_key_public(const std::filesystem::path& path);
+Report run_pool_add(Context& context, const Pool& pool);
+Report run_pool_remove(LedgerClient& client, const std::string& ipv4_prefix);
+Report run_pool_list(LedgerClient& client);
+Report run_server_remove(LedgerClient& client, const std::string& name);
+
+}  // namespace stackbond::ctl
