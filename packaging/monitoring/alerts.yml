@@ -49,6 +49,16 @@ groups:
         for: 30s
         annotations: *problem
 
+      - alert: StackbondSitesOffline
+        expr: max without (message) (stackbond_problem{code="sites_offline"})
+        for: 1m
+        annotations: *problem
+
+      - alert: StackbondCarrierOutage
+        expr: max without (message) (stackbond_problem{code="carrier_outage"})
+        for: 1m
+        annotations: *problem
+
       - alert: StackbondProcessDown
         expr: max without (message) (stackbond_problem{code="process_down"})
         for: 1m

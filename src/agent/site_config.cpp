@@ -86,6 +86,10 @@ void read_site_keys(const ConfigValue& root, AgentConfig& config) {
     if (std::ranges::count(config.uplinks, config.lan_interface, &UplinkConfig::interface) > 0)
       value->throw_error(config.lan_interface + " is also an uplink");
   }
+  if (const auto value = root.find("lan_delegation_length")) {
+    const bool is_off = value->is_string() && value->to_string() == "off";
+    config.lan_delegation_length = is_off ? 0 : value->to_integer<uint8_t>(min_delegated_length + 1, 64);
+  }
   LinkOptions& link = config.options.link;
   if (const auto value = root.find("queue_discipline"))
     link.queue_discipline = value->to_choice<QueueDiscipline>({"fair", "fifo"});

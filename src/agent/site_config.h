@@ -56,6 +56,8 @@ struct AgentConfig {
   std::vector<IpPrefix> routes;
   // Gets the subscriber's IPv6 prefix. May be empty.
   std::string lan_interface;
+  // The length of the parts of a delegated prefix that routers on that interface get. 0 means that they get none.
+  uint8_t lan_delegation_length = 60;
   bool has_policy_routing = true;
   // Channel N has the routing table and the rule priority first_routing_table + N. The number after those of all
   // possible channels is that of set_forwarding_blocked().

@@ -48,20 +48,52 @@ void SiteController::handle_settings(ByteView document) {
   if (std::optional<SiteSettings> settings = parse_site_settings(document)) received_settings_ = std::move(settings);
 }
 
-TimePoint SiteController::poll(Agent& agent, SiteHost& host, TimePoint now) {
-  bool has_change = false;
-  if (received_settings_) {
-    has_change = profiles_.handle_profile(received_settings_->profile, now);
-    saved_counts_ = std::exchange(received_settings_, std::nullopt)->saved_counts;
+bool SiteController::apply_settings(SiteSettings settings, TimePoint now) {
+  saved_counts_ = std::move(settings.saved_counts);
+  delegated_prefix_ = settings.delegated_prefix;
+  const std::optional<SpeedStep>& step = settings.speed_step;
+  if (step && step->id != make_speed_report(now).step_id && SpeedRun::is_valid_step(*step) &&
+      step->channel < config_.uplinks.size()) {
+    speed_run_.emplace(*step, now);
   }
+  return settings.profile && profiles_.handle_profile(*settings.profile, now);
+}
+
+TimePoint SiteController::poll(Agent& agent, SiteHost& host, TimePoint now) {
+  bool has_change = received_settings_ && apply_settings(*std::exchange(received_settings_, std::nullopt), now);
   if (has_change || now >= next_meter_time_) has_change |= update_meters(host, now);
   if (has_change) update_config(agent, host, now);
   const std::optional<Term> term = agent.get_term();
   if (term) service_start_time_ = std::min(service_start_time_, now);
-  const bool is_urgent = std::exchange(reported_term_, term) != term || has_change;
+  const bool is_new_term = std::exchange(reported_term_, term) != term;
+  if (is_new_term) speed_run_.reset();
+  const SpeedReport speed_report = make_speed_report(now);
+  const bool is_urgent = is_new_term || has_change || speed_report != reported_status_.speed_report;
   if (is_urgent || now >= next_status_time_) send_status(agent, is_urgent, now);
   if (profiles_.get_trial_deadline() != no_deadline) poll_trial(agent, host, now);
-  return std::min({next_meter_time_, next_status_time_, profiles_.get_trial_deadline()});
+  const bool is_measuring = speed_run_ && !speed_run_->get_step().is_upstream && !speed_report.rate_kbps;
+  return std::min({next_meter_time_, next_status_time_, profiles_.get_trial_deadline(),
+                   is_measuring ? speed_run_->get_end_time() : no_deadline});
+}
+
+SpeedReport SiteController::make_speed_report(TimePoint now) const {
+  if (!speed_run_) return {};
+  const SpeedStep& step = speed_run_->get_step();
+  return {step.id, step.is_upstream ? std::nullopt : speed_run_->compute_result(now)};
+}
+
+TimePoint SiteController::send_speed_datagrams(const Agent& agent, const ChannelHeader& header, LinkListener& output,
+                                               TimePoint now) {
+  if (!speed_run_ || !speed_run_->get_step().is_upstream || now >= speed_run_->get_expiry_time()) return no_deadline;
+  const ChannelStatus channel = agent.get_channel_status(speed_run_->get_step().channel);
+  if (channel.state == ChannelState::down) return no_deadline;
+  return speed_run_->send_datagrams(header, channel.max_datagram_size, output, now);
+}
+
+bool SiteController::try_count_speed_datagram(const Agent& agent, ByteView datagram, TimePoint now) {
+  return speed_run_ && !speed_run_->get_step().is_upstream && now < speed_run_->get_expiry_time() &&
+         speed_run_->try_count_datagram(datagram,
+                                        agent.get_channel_status(speed_run_->get_step().channel).received_bytes, now);
 }
 
 // The owner is sent a status at the start of the trial and of each term, so its confirmation proves both directions.
@@ -155,7 +187,10 @@ double SiteController::compute_rationed_rate(const Agent& agent) const {
 }
 
 SiteStatus SiteController::make_status(const Agent& agent, TimePoint now) const {
-  SiteStatus status{.profile = profiles_.get_result(), .quotas = list_quota_statuses()};
+  SiteStatus status{.profile = profiles_.get_result(),
+                    .quotas = list_quota_statuses(),
+                    .delegated_prefix = delegated_prefix_,
+                    .speed_report = make_speed_report(now)};
   for (ChannelIndex index = 0; index < config_.uplinks.size(); ++index) {
     const UplinkConfig& uplink = config_.uplinks[index];
     const ChannelStatus channel = agent.get_channel_status(index);

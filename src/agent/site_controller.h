@@ -4,6 +4,7 @@
 
 #include "agent/profile_tracker.h"
 #include "agent/quota_meter.h"
+#include "multilink/speed_run.h"
 
 namespace stackbond {
 
@@ -35,6 +36,14 @@ class SiteController {
   // Call it before each Agent::poll(). `agent` was created with get_config().options. Returns the next deadline.
   TimePoint poll(Agent& agent, SiteHost& host, TimePoint now);
 
+  // Both belong to the owner's speed test. Call the first after poll(), with the header of the current term, and the
+  // second before Agent::handle_datagram(), which must not get a datagram for which it returns true.
+  TimePoint send_speed_datagrams(const Agent& agent, const ChannelHeader& header, LinkListener& output, TimePoint now);
+  bool try_count_speed_datagram(const Agent& agent, ByteView datagram, TimePoint now);
+
+  // What the router remembers from an earlier run. It applies until an owner sends another one.
+  void set_delegated_prefix(DelegatedPrefix prefix) { delegated_prefix_ = prefix; }
+  [[nodiscard]] DelegatedPrefix get_delegated_prefix() const { return delegated_prefix_; }
   // With the effects of the profile and of the data caps. The reference stays valid.
   [[nodiscard]] const AgentConfig& get_config() const { return config_; }
   [[nodiscard]] const ProfileTracker& get_profiles() const { return profiles_; }
@@ -47,6 +56,9 @@ class SiteController {
   // Returns whether a data cap has changed its state.
   bool update_meters(SiteHost& host, TimePoint now);
   void update_config(Agent& agent, SiteHost& host, TimePoint now);
+  // Returns whether the profile has changed.
+  bool apply_settings(SiteSettings settings, TimePoint now);
+  [[nodiscard]] SpeedReport make_speed_report(TimePoint now) const;
   void poll_trial(Agent& agent, SiteHost& host, TimePoint now);
   [[nodiscard]] std::vector<QuotaStatus> list_quota_statuses() const;
   [[nodiscard]] double compute_rationed_rate(const Agent& agent) const;
@@ -59,6 +71,8 @@ class SiteController {
   std::map<std::string, QuotaMeter> meters_;
   std::optional<SiteSettings> received_settings_;
   std::vector<QuotaCount> saved_counts_;
+  DelegatedPrefix delegated_prefix_;
+  std::optional<SpeedRun> speed_run_;
   TimePoint start_time_;
   // When the first term started.
   TimePoint service_start_time_ = no_deadline;

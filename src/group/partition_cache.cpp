@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/bundle_state.h"
+#include "ledger/site_tallies.h"
 #include "wire/management.pb.h"
 
 namespace stackbond {
@@ -97,6 +98,7 @@ void PartitionCache::log_epoch_change(BundleId bundle_id, const ledger::BundleRe
 void PartitionCache::fill_census(management::BundleCensus& census) const {
   Counters<BundleState> counts;
   size_t address_count = 0;
+  SiteTallies tallies;
   for (const auto& [index, partition] : partitions_) {
     if (!partition.is_loaded || coordinators_[index][0] != context_.self_id) continue;
     census.add_partition_indexes(index);
@@ -105,9 +107,11 @@ void PartitionCache::fill_census(management::BundleCensus& census) const {
       ++counts[state];
       if (is_expired(state, versioned.record)) census.set_expired_bundle_count(census.expired_bundle_count() + 1);
       address_count += count_bound_addresses(versioned.record);
+      tallies.add_record(versioned.record, state);
     }
   }
   counts.add_to_map(*census.mutable_bundle_counts());
+  tallies.fill_census(census);
   census.set_bound_address_count(static_cast<uint32_t>(address_count));
 }
 

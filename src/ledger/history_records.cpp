@@ -39,6 +39,7 @@ std::vector<std::pair<const char*, std::string>> list_settings(const ledger::Bun
           {"profile", record.profile()},
           {"labels", fmt::format("{}", fmt::join(record.labels(), ";"))},
           {"suspended", record.is_suspended() ? "yes" : ""},
+          {"restricted", record.is_restricted() ? "yes" : ""},
           {"token", !record.has_enrolment() ? ""
                     : record.enrolment().is_used()
                         ? "used"

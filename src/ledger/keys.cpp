@@ -6,6 +6,8 @@
 
 #include "base/random.h"
 
+#include "base/host_prefix.h"
+
 namespace stackbond {
 
 PartitionIndex get_partition_index(BundleId bundle_id) {
@@ -46,6 +48,11 @@ std::optional<uint32_t> parse_key_id(std::string_view key) {
   const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), id);
   if (error != std::errc() || end != digits.data() + digits.size()) return std::nullopt;
   return id;
+}
+
+IpPrefix get_ipv6_prefix(const ledger::BundleRecord& record) {
+  const uint32_t length = record.ipv6_prefix_length();
+  return make_ipv6_prefix(record.ipv6_prefix(), static_cast<uint8_t>(length != 0 ? length : 64));
 }
 
 }  // namespace stackbond

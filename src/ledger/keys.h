@@ -30,6 +30,8 @@ inline constexpr std::string_view rebalance_key = "/stackbond/v1/group/rebalance
 inline constexpr std::string_view outage_policy_key = "/stackbond/v1/group/outage_policy";
 // Followed by a name. Each holds a ProfileRecord.
 inline constexpr std::string_view profile_prefix = "/stackbond/v1/group/profiles/";
+// Followed by a name. Each holds an ApiTokenRecord.
+inline constexpr std::string_view api_token_prefix = "/stackbond/v1/group/api_tokens/";
 // Holds a LineageRecord once the ledger has been restored.
 inline constexpr std::string_view lineage_key = "/stackbond/v1/group/lineage";
 // Followed by 0, 1, 2 and so on. Each holds a PoolRecord.
@@ -63,5 +65,8 @@ std::optional<uint32_t> parse_key_id(std::string_view key);
 inline SubscriberAddresses get_addresses(const ledger::BundleRecord& record) {
   return {record.ipv4_address(), record.ipv6_prefix()};
 }
+
+// Returns the subscriber's whole prefix of its pool. It is ::/64 if `record` has no ipv6_prefix.
+IpPrefix get_ipv6_prefix(const ledger::BundleRecord& record);
 
 }  // namespace stackbond

@@ -24,24 +24,29 @@ inline SocketAddress get_thread_address(const SocketAddress& trunk_address, uint
   return {trunk_address.address, static_cast<uint16_t>(trunk_address.port + offset)};
 }
 
-// The part of one pool that belongs to one shard. The subscriber with the IPv4 address at offset N gets the /64 at
-// offset N. No subscriber gets the first or the last IPv4 address.
+// The part of one pool that belongs to one shard. The subscriber with the IPv4 address at offset N gets the Nth IPv6
+// prefix of `ipv6_length`.
 struct PoolBlock {
   ShardId shard_id{};
   IpPrefix ipv4_prefix;
   std::optional<IpPrefix> ipv6_prefix;
+  uint8_t ipv6_length = 64;
+  // The gateways' probes use the first two and the last IPv4 address, and the first two /64s.
+  bool has_probe_addresses = true;
 
   // The core routes it like the rest of the block.
   [[nodiscard]] IpAddress get_holder_probe_address() const { return ipv4_prefix.address; }
   // Only the shard's standby announces a host route for it.
   [[nodiscard]] IpAddress get_standby_probe_address() const;
   [[nodiscard]] bool contains(uint32_t ipv4_address) const;
+  [[nodiscard]] SubscriberAddresses get_addresses(uint32_t offset) const;
 
   friend bool operator==(const PoolBlock&, const PoolBlock&) = default;
 };
 
-// Returns the number of IPv4 addresses that have a /64, or of all IPv4 addresses without an `ipv6_prefix`.
-uint64_t count_pool_addresses(const IpPrefix& ipv4_prefix, const std::optional<IpPrefix>& ipv6_prefix);
+// Returns the number of IPv4 addresses that have an IPv6 prefix of `ipv6_length`, or of all without an `ipv6_prefix`.
+uint64_t count_pool_addresses(const IpPrefix& ipv4_prefix, const std::optional<IpPrefix>& ipv6_prefix,
+                              int ipv6_length = 64);
 
 // Returns the blocks in the order of their addresses, or none if `pool` is removed or malformed.
 std::vector<PoolBlock> list_pool_blocks(const ledger::PoolRecord& pool);

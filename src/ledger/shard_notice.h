@@ -44,6 +44,7 @@ inline Transaction::Write make_notice(BundleId bundle_id, const ledger::BundleRe
   ledger::BundleRecord notice;
   notice.set_ipv4_address(record.ipv4_address());
   notice.set_ipv6_prefix(record.ipv6_prefix());
+  notice.set_ipv6_prefix_length(record.ipv6_prefix_length());
   *notice.mutable_routed_prefixes() = record.routed_prefixes();
   add_notice_stamps(record, notice);
   notice.set_gateway_id(record.gateway_id());

@@ -30,13 +30,15 @@ enum class Setting : uint8_t {
   down_rate,
   up_rate,
   profile,
-  labels
+  labels,
+  restriction
 };
 
 inline constexpr std::array all_settings{
     Setting::name,       Setting::removal,         Setting::address,   Setting::routed_prefixes,
     Setting::public_key, Setting::next_public_key, Setting::enrolment, Setting::suspension,
-    Setting::down_rate,  Setting::up_rate,         Setting::profile,   Setting::labels};
+    Setting::down_rate,  Setting::up_rate,         Setting::profile,   Setting::labels,
+    Setting::restriction};
 
 // The later of two stamps of one setting has the higher rank.
 inline auto get_rank(const ledger::Stamp& stamp) {

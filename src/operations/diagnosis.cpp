@@ -90,6 +90,8 @@ Json find_outage(const Json& bundle) {
   }
   const Json& channels = bundle.at("channels");
   if (std::none_of(channels.begin(), channels.end(), is_up)) return make_finding("no_channel", "no channel is up");
+  if (bundle.value("restricted", false))
+    return make_finding("restricted", "the subscriber is restricted, and reaches only the restricted_prefixes");
   return nullptr;
 }
 

@@ -6,6 +6,7 @@
 
 #include "ledger/bundle_state.h"
 #include "monitoring/metric_list.h"
+#include "operations/carrier_health.h"
 #include "operations/path_health.h"
 #include "operations/process_list.h"
 #include "operations/routing_health.h"
@@ -229,11 +230,20 @@ uint64_t count_colocated_bundles(const Json& servers) {
 }
 
 // A new group whose sites are not installed yet has no problem, and other problems explain unknown or orphaned bundles.
-void assess_sites(const Json& bundles, const Census& census, ProblemList& problems) {
+// Returns the outages that many sites have in common, unless all have one.
+Json assess_sites(const Json& bundles, const Census& census, ProblemList& problems) {
   const bool has_lost_sites = bundles["disconnected"] > 0 || census.expired_bundle_count > 0;
-  if (!has_lost_sites || bundles["active"] > 0 || bundles["unknown"] > 0 || bundles["orphaned"] > 0) return;
-  problems.add_problem(ProblemCode::no_site_connected, "",
-                       "no site is connected: check that the published address and port reach the servers");
+  if (has_lost_sites && bundles["active"] == 0 && bundles["unknown"] == 0 && bundles["orphaned"] == 0) {
+    problems.add_problem(ProblemCode::no_site_connected, "",
+                         "no site is connected: check that the published address and port reach the servers");
+    return Json::array();
+  }
+  Json outages = list_common_outages(census.site_tallies);
+  for (const Json& outage : outages) {
+    problems.add_problem(is_outage_of_sites(outage) ? ProblemCode::sites_offline : ProblemCode::carrier_outage,
+                         outage["subject"], format_outage_problem(outage));
+  }
+  return outages;
 }
 
 void assess_addresses(const GroupObservation& observation, ProblemList& problems) {
@@ -315,7 +325,9 @@ Json assess_group(const GroupObservation& observation) {
   health["capacity"] = compute_capacity(observation.servers, bundle_count);
   if (has_zones(observation.layout.group))
     health["zones"] = {{"risks", list_present_zone_risks(observation, bundle_count)}};
-  assess_sites(health["bundles"], observation.census, problems);
+  health["carriers"] = describe_carriers(observation.census.site_tallies);
+  Json outages = assess_sites(health["bundles"], observation.census, problems);
+  health["common_outages"] = std::move(outages);
   assess_addresses(observation, problems);
   assess_capacity(health, problems);
   health["problems"] = problems.to_json();
@@ -357,6 +369,15 @@ std::string format_health_metrics(const Json& health) {
   for (const auto& entry : health["bundles"].items()) {
     metrics.add_gauge("stackbond_group_bundles", "The subscribers, by the state of their bundle.",
                       entry.value().get<uint64_t>(), {{"state", entry.key()}});
+  }
+  for (const Json& row : health["carriers"]) {
+    MetricList::Labels labels;
+    for (const char* key : {"carrier", "kind", "interface"})
+      labels.push_back({key, row[key].is_null() ? "" : row[key]});
+    metrics.add_gauge("stackbond_group_carrier_sites", "The sites that have such a channel.",
+                      row["sites"].get<uint64_t>(), labels);
+    metrics.add_gauge("stackbond_group_carrier_down_sites", "The sites at which such a channel is down.",
+                      row["down"].get<uint64_t>(), labels);
   }
   metrics.add_gauge("stackbond_group_spare_bundles", "How many further bundles the ready servers admit.",
                     health["capacity"]["spare_bundles"].get<uint64_t>());

@@ -9,10 +9,10 @@ namespace stackbond::ctl {
 
 // docs/monitoring.md explains each code, and packaging/monitoring/alerts.yml has a rule for each that is no notice.
 STACKBOND_NAMED_ENUM(ProblemCode, ledger_unavailable, no_server, no_site_connected, shard_unserved, pool_unrouted,
-                     gateway_full, bundles_orphaned, process_down, process_not_ready, shard_unreachable,
-                     shard_unprotected, ledger_member_down, bgp_session, core_path, pool_without_gateway,
-                     no_free_address, no_room, no_failover_capacity, server_overloaded, gateway_overloaded, flood,
-                     radius, maintenance);
+                     gateway_full, bundles_orphaned, sites_offline, carrier_outage, process_down, process_not_ready,
+                     shard_unreachable, shard_unprotected, ledger_member_down, bgp_session, core_path,
+                     pool_without_gateway, no_free_address, no_room, no_failover_capacity, server_overloaded,
+                     gateway_overloaded, flood, radius, maintenance);
 
 // With a critical problem, subscribers are without service. A notice is the result of an operator's command.
 STACKBOND_NAMED_ENUM(Severity, critical, warning, notice);

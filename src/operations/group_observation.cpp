@@ -40,6 +40,7 @@ std::optional<Census> merge_censuses(const std::vector<OptionalResponse>& respon
     for (const auto& [state, count] : census.bundle_counts()) total.bundle_counts[state] += count;
     total.bound_address_count += census.bound_address_count();
     total.expired_bundle_count += census.expired_bundle_count();
+    total.site_tallies.add_census(census);
   }
   if (indexes.size() != partition_count || std::ranges::adjacent_find(indexes) != indexes.end()) return std::nullopt;
   return total;
@@ -104,6 +105,7 @@ void Census::add_record(const ledger::BundleRecord& record, const GroupView& gro
   ++bundle_counts[std::string(get_name(state))];
   if (is_expired(state, record)) ++expired_bundle_count;
   bound_address_count += count_bound_addresses(record);
+  site_tallies.add_record(record, state);
 }
 
 GroupLayout read_stale_layout(const Context& context) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "ledger/site_tallies.h"
 #include "operations/group_view.h"
 #include "operations/radius_instances.h"
 #include "provisioning/group_clock.h"
@@ -36,6 +37,7 @@ struct Census {
   uint64_t bound_address_count = 0;
   // See is_expired().
   uint64_t expired_bundle_count = 0;
+  SiteTallies site_tallies;
 };
 
 // The facts from which assess_group() derives the health.

@@ -1,15 +1,17 @@
 #include "operations/group_view.h"
 
+#include <absl/time/time.h>
+
 #include "ledger/bundle_state.h"
 #include "operations/provisioning_commands.h"
 
 namespace stackbond::ctl {
 
-std::string GroupView::get_bundle_state(const Subscriber& subscriber) const {
-  const BundleState state = classify_bundle(subscriber.record, find_owner(subscriber.record) != nullptr);
+std::string GroupView::get_bundle_state(BundleId id, const ledger::BundleRecord& record) const {
+  const BundleState state = classify_bundle(record, find_owner(record) != nullptr);
   if (state != BundleState::active) return std::string(get_name(state));
-  if (unreachable_ids.contains(static_cast<ServerId>(subscriber.record.owner_id()))) return "unknown";
-  return silent_bundle_ids.contains(subscriber.id) ? "disconnected" : "active";
+  if (unreachable_ids.contains(static_cast<ServerId>(record.owner_id()))) return "unknown";
+  return silent_bundle_ids.contains(id) ? "disconnected" : "active";
 }
 
 void GroupView::apply_server_responses(const std::vector<OptionalResponse>& responses) {
@@ -24,6 +26,12 @@ void GroupView::apply_server_responses(const std::vector<OptionalResponse>& resp
   }
 }
 
+Json describe_log_time(uint32_t log_time) {
+  return log_time == 0
+             ? Json()
+             : Json(absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixSeconds(log_time), absl::UTCTimeZone()));
+}
+
 Json GroupView::get_server_name(uint32_t server_id) const {
   if (server_id == 0) return nullptr;
   const auto member = members.find(static_cast<ServerId>(server_id));
@@ -36,7 +44,10 @@ Json GroupView::describe_bundle(const Subscriber& subscriber) const {
   json["routed_prefixes"] = subscriber.record.routed_prefixes();
   json["profile"] = to_nullable(subscriber.record.profile());
   json["labels"] = get_labels(subscriber.record);
-  json["state"] = get_bundle_state(subscriber);
+  json["state"] = get_bundle_state(subscriber.id, subscriber.record);
+  json["restricted"] = subscriber.record.is_restricted();
+  json["offline_since"] =
+      json["state"] != "active" ? describe_log_time(subscriber.record.site_log().offline_time()) : Json();
   json["owner"] = owner != nullptr ? Json(owner->name()) : Json();
   json["epoch"] = subscriber.record.epoch();
   return json;

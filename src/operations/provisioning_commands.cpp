@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "ledger/keys.h"
+
 namespace stackbond::ctl {
 namespace {
 
@@ -12,23 +14,13 @@ Report make_key_report(const Key& private_key) {
 
 }  // namespace
 
-Pool parse_pool(const std::string& ipv4_prefix, const std::string& ipv6_prefix, GatewayId gateway_id,
-                uint32_t shard_count) {
-  Pool pool{parse_prefix(ipv4_prefix), ipv6_prefix.empty() ? std::nullopt : std::optional(parse_prefix(ipv6_prefix)),
-            gateway_id, shard_count};
-  if (gateway_id == GatewayId{} && shard_count == 0) pool.shard_count = choose_shard_count(pool);
-  return pool;
-}
-
 Json describe_subscriber(const Subscriber& subscriber) {
   const ledger::BundleRecord& record = subscriber.record;
   const bool is_bound = record.ipv4_address() != 0;
-  IpPrefix ipv6_prefix{.length = 64};
-  boost::endian::store_big_u64(ipv6_prefix.address.bytes.data(), record.ipv6_prefix());
   return {{"name", record.name()},
           {"id", to_underlying(subscriber.id)},
           {"address", is_bound ? Json(IpAddress::from_ipv4(record.ipv4_address()).to_string()) : Json()},
-          {"ipv6_prefix", record.ipv6_prefix() != 0 ? Json(ipv6_prefix.to_string()) : Json()},
+          {"ipv6_prefix", record.ipv6_prefix() != 0 ? Json(get_ipv6_prefix(record).to_string()) : Json()},
           {"shard_id", is_bound ? Json(record.gateway_id()) : Json()},
           {"gateway_id", is_bound ? Json(record.gateway_id()) : Json()}};
 }
@@ -59,8 +51,16 @@ Report run_pool_add(Context& context, const Pool& pool) {
   return report;
 }
 
-Report run_pool_remove(LedgerClient& client, const std::string& ipv4_prefix) {
-  remove_pool(client, parse_prefix(ipv4_prefix));
+Report run_pool_change(LedgerClient& client, const std::string& selector, const PoolChange& change) {
+  for (const Pool& pool : select_pools(client, selector)) change_pool(client, pool.ipv4_prefix, change);
+  return run_pool_list(client);
+}
+
+Report run_pool_remove(LedgerClient& client, const std::string& selector) {
+  const std::vector<Pool> pools = select_pools(client, selector);
+  if (pools.size() > 1)
+    throw std::runtime_error(fmt::format("{} pools are named {}: give the prefix of one", pools.size(), selector));
+  remove_pool(client, pools.front().ipv4_prefix);
   return run_pool_list(client);
 }
 
@@ -72,10 +72,16 @@ Report run_pool_list(LedgerClient& client) {
                     {"shards", std::max<uint32_t>(pool.shard_count, 1)},
                     {"gateway_id", pool.gateway_id != GatewayId{} ? Json(to_underlying(pool.gateway_id)) : Json()},
                     {"bound", bound_count},
-                    {"capacity", capacity}});
+                    {"capacity", capacity},
+                    {"name", to_nullable(pool.settings.name)},
+                    {"ipv6_length", pool.ipv6_prefix ? Json(pool.ipv6_length) : Json()},
+                    {"state", pool.settings.is_disabled ? "disabled"
+                              : pool.settings.is_manual ? "manual"
+                                                        : "automatic"}});
   }
   return {{{"pools", rows}},
-          format_table(rows, {"ipv4_prefix", "ipv6_prefix", "shards", "gateway_id", "bound", "capacity"})};
+          format_table(rows, {"ipv4_prefix", "ipv6_prefix", "shards", "gateway_id", "bound", "capacity", "name",
+                              "ipv6_length", "state"})};
 }
 
 Report run_server_remove(LedgerClient& client, const std::string& name) {

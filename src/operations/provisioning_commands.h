@@ -11,11 +11,6 @@
 
 namespace stackbond::ctl {
 
-// An empty `ipv6_prefix` gives a pool without IPv6.
-// If `gateway_id` and `shard_count` are both 0, the pool gets the default number of shards.
-Pool parse_pool(const std::string& ipv4_prefix, const std::string& ipv6_prefix, GatewayId gateway_id,
-                uint32_t shard_count);
-
 // Returns the keys "name", "id", "address", "ipv6_prefix" and "shard_id". "gateway_id" is a deprecated name of the
 // last.
 Json describe_subscriber(const Subscriber& subscriber);
@@ -27,7 +22,9 @@ void warn_of_unknown_gateways(LedgerClient& client, const std::map<GatewayId, le
 Report run_key_generate(const std::filesystem::path& path);
 Report run_key_public(const std::filesystem::path& path);
 Report run_pool_add(Context& context, const Pool& pool);
-Report run_pool_remove(LedgerClient& client, const std::string& ipv4_prefix);
+// `selector` is as for select_pools(). A removal takes only one pool.
+Report run_pool_change(LedgerClient& client, const std::string& selector, const PoolChange& change);
+Report run_pool_remove(LedgerClient& client, const std::string& selector);
 Report run_pool_list(LedgerClient& client);
 Report run_server_remove(LedgerClient& client, const std::string& name);
 

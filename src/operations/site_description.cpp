@@ -46,6 +46,8 @@ std::string format_site_summary(const Json& bundle) {
   const Json& uptime = bundle["agent_uptime_s"];
   std::string text = fmt::format("  agent version: {}\n",
                                  bundle["agent_version"].is_null() ? "unknown" : format_value(bundle["agent_version"]));
+  if (!bundle["offline_since"].is_null())
+    text += fmt::format("  offline since: {}\n", format_value(bundle["offline_since"]));
   if (!uptime.is_null()) text += fmt::format("  agent uptime: {}\n", format_age(uptime));
   const std::string state = bundle["profile_state"];
   if (!bundle["profile"].is_null() || state == "rolled_back") {

@@ -31,6 +31,7 @@ Json describe_settings(const Subscriber& subscriber) {
   row["profile"] = to_nullable(record.profile());
   row["labels"] = get_labels(record);
   row["suspended"] = record.is_suspended();
+  row["restricted"] = record.is_restricted();
   row["removed"] = record.is_removed();
   row["quarantined"] = record.quarantined_bindings();
   return row;
@@ -40,6 +41,7 @@ Json describe_settings(const Subscriber& subscriber) {
 std::string format_notes(const ledger::BundleRecord& record) {
   std::vector<std::string> notes;
   if (record.is_removed() || record.is_suspended()) notes.emplace_back(record.is_removed() ? "removed" : "suspended");
+  if (record.is_restricted()) notes.emplace_back("restricted");
   if (record.has_enrolment() && !record.enrolment().is_used()) notes.emplace_back("unused token");
   if (!record.next_public_key().empty()) notes.emplace_back("key rotation in progress");
   if (!record.profile().empty()) notes.push_back("profile " + record.profile());
@@ -95,7 +97,7 @@ std::string confirm_changes(Context& context, const std::vector<SubscriberChange
   std::vector<Subscriber> resumed_subscribers;
   for (size_t index = 0; index < changes.size(); ++index) {
     const SubscriberChange& change = changes[index];
-    if (change.is_suspended.value_or(false) || change.revokes_current_key || change.ipv4_address)
+    if (change.is_suspended.value_or(false) || change.revokes_current_key || change.ipv4_address || change.pool)
       stopped_subscribers.push_back(subscribers[index]);
     if (!change.is_suspended.value_or(true)) resumed_subscribers.push_back(subscribers[index]);
   }

@@ -41,7 +41,7 @@ AddressAllocator::AddressAllocator(LedgerClient& client)
       Block& block = blocks_.emplace_back(Block{layout, pool_index, get_capacity(layout)});
       const auto cursor = cursors_by_address.find(layout.ipv4_prefix.address.to_ipv4());
       if (cursor == cursors_by_address.end()) continue;
-      block.next_offset = std::max(cursor->second->next_offset(), first_pool_offset);
+      block.next_offset = std::max(cursor->second->next_offset(), block.first_offset);
       block.max_event_time = cursor->second->max_event_time();
       count_address(cursor->first, cursor->second->bound_count());
     }
@@ -70,15 +70,15 @@ void AddressAllocator::load_overlapping_routes(const std::vector<IpPrefix>& pref
   }
 }
 
-std::optional<AddressBinding> AddressAllocator::allocate_for_shard(ShardId shard_id) {
+std::optional<AddressBinding> AddressAllocator::allocate_for_shard(ShardId shard_id, const std::string& pool_name) {
   std::optional<AddressBinding> best_binding;
   // The release time, and whether the address needs a host route.
   std::pair best_rank(INT64_MAX, true);
-  for (const Block& block : blocks_) {
+  for (const Block& block : select_blocks(pool_name)) {
     const bool needs_host_route = block.layout.shard_id != shard_id;
     const std::pair min_rank(int64_t{0}, needs_host_route);
     for (uint32_t index = 0; index < block.capacity && min_rank < best_rank; ++index) {
-      const AddressBinding binding = make_binding(block, first_pool_offset + index);
+      const AddressBinding binding = make_binding(block, block.first_offset + index);
       if (needs_host_route && !binding.is_portable) break;
       const std::pair rank(find_release_time(binding).value_or(INT64_MAX), needs_host_route);
       if (rank.first == INT64_MAX || rank >= best_rank) continue;
@@ -90,26 +90,37 @@ std::optional<AddressBinding> AddressAllocator::allocate_for_shard(ShardId shard
   return best_binding;
 }
 
-std::optional<AddressBinding> AddressAllocator::allocate_address(ShardId shard_id) {
-  if (shard_id != ShardId{}) return allocate_for_shard(shard_id);
-  for (; !is_full_; is_full_ = !rewind_cursors()) {
-    if (const std::optional<AddressBinding> binding = allocate_after_cursors()) return binding;
+std::optional<AddressBinding> AddressAllocator::allocate_address(ShardId shard_id, const std::string& pool_name) {
+  if (shard_id != ShardId{}) return allocate_for_shard(shard_id, pool_name);
+  while (!full_pool_names_.contains(pool_name)) {
+    if (const std::optional<AddressBinding> binding = allocate_after_cursors(pool_name)) return binding;
+    if (!rewind_cursors(pool_name)) full_pool_names_.insert(pool_name);
   }
   return std::nullopt;
 }
 
-bool AddressAllocator::rewind_cursors() {
+const Pool* AddressAllocator::find_pool(uint32_t ipv4_address) const {
+  const auto pool = std::ranges::find_if(
+      pools_, [&](const Pool& candidate) { return PrefixRange(candidate.ipv4_prefix).contains(ipv4_address); });
+  return pool != pools_.end() ? &*pool : nullptr;
+}
+
+bool AddressAllocator::has_pool(const std::string& pool_name) const {
+  return std::ranges::any_of(pools_, [&](const Pool& pool) { return pool.settings.name == pool_name; });
+}
+
+bool AddressAllocator::rewind_cursors(const std::string& pool_name) {
   load_all_bindings();
   std::vector<int64_t> times;
-  for (const Block& block : blocks_) {
+  for (const Block& block : select_blocks(pool_name)) {
     for (uint32_t index = 0; index < block.capacity; ++index) {
-      if (const auto time = find_release_time(make_binding(block, first_pool_offset + index))) times.push_back(*time);
+      if (const auto time = find_release_time(make_binding(block, block.first_offset + index))) times.push_back(*time);
     }
   }
   if (times.empty()) return false;
   std::ranges::sort(times);
-  for (Block& block : blocks_) {
-    block.next_offset = first_pool_offset;
+  for (Block& block : select_blocks(pool_name)) {
+    block.next_offset = block.first_offset;
     block.max_event_time = times.front() == 0 ? 0 : times[(times.size() - 1) / 2];
   }
   return true;
@@ -151,14 +162,14 @@ void AddressAllocator::load_network(uint32_t ipv4_address) {
     load_addresses(format_network(ipv4_address));
 }
 
-std::optional<AddressBinding> AddressAllocator::allocate_after_cursors() {
-  const auto is_exhausted = [](const Block& block) { return block.next_offset - first_pool_offset >= block.capacity; };
-  while (true) {
-    const auto block = std::ranges::min_element(blocks_, {}, [&](const Block& candidate) {
+std::optional<AddressBinding> AddressAllocator::allocate_after_cursors(const std::string& pool_name) {
+  const auto is_exhausted = [](const Block& block) { return block.next_offset - block.first_offset >= block.capacity; };
+  for (auto blocks = select_blocks(pool_name);;) {
+    const auto block = std::ranges::min_element(blocks, {}, [&](const Block& candidate) {
       return std::tuple(is_exhausted(candidate), candidate.max_event_time,
                         shard_bound_counts_[candidate.layout.shard_id], candidate.bound_count);
     });
-    if (block == blocks_.end() || is_exhausted(*block)) return std::nullopt;
+    if (block == blocks.end() || is_exhausted(*block)) return std::nullopt;
     while (!is_exhausted(*block)) {
       const AddressBinding binding = make_binding(*block, block->next_offset++);
       const std::optional<int64_t> release_time = find_release_time(binding);
@@ -169,19 +180,21 @@ std::optional<AddressBinding> AddressAllocator::allocate_after_cursors() {
 }
 
 AddressBinding AddressAllocator::make_binding(const Block& block, uint32_t offset) const {
-  const auto& [shard_id, ipv4_prefix, ipv6_prefix] = block.layout;
-  return {{ipv4_prefix.address.to_ipv4() + offset, ipv6_prefix ? PrefixRange(*ipv6_prefix).first + offset : 0},
-          shard_id,
-          pools_[block.pool_index].shard_count != 0};
+  return {block.layout.get_addresses(offset), block.layout.shard_id, pools_[block.pool_index].shard_count != 0,
+          block.layout.ipv6_length};
 }
 
 AddressBinding AddressAllocator::describe_address(uint32_t ipv4_address) const {
+  const char* cause = "";
   for (const Block& block : blocks_) {
-    const uint32_t offset = ipv4_address - block.layout.ipv4_prefix.address.to_ipv4();
-    if (offset - first_pool_offset < block.capacity) return make_binding(block, offset);
+    const uint64_t offset = ipv4_address - block.layout.ipv4_prefix.address.to_ipv4();
+    if (offset - block.first_offset < block.capacity) return make_binding(block, static_cast<uint32_t>(offset));
+    if (block.layout.has_probe_addresses &&
+        (offset < block.first_offset || offset + 1 == PrefixRange(block.layout.ipv4_prefix).size))
+      cause = ": the gateways' probes use it; see `pool add --all-addresses`";
   }
-  throw std::runtime_error(fmt::format("the address {} is not a usable address of any pool",
-                                       IpAddress::from_ipv4(ipv4_address).to_string()));
+  throw std::runtime_error(fmt::format("the address {} is not a usable address of any pool{}",
+                                       IpAddress::from_ipv4(ipv4_address).to_string(), cause));
 }
 
 void AddressAllocator::reserve_address(uint32_t ipv4_address, const std::string& holder) {

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <optional>
+#include <ranges>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,7 @@ struct AddressBinding {
   ShardId shard_id{};
   // A subscriber of another shard may have the address. That shard then announces a host route.
   bool is_portable = false;
+  uint8_t ipv6_length = 64;
 };
 
 // Proposes addresses and checks prefixes against the ledger and its own earlier proposals. The caller makes a proposal
@@ -34,9 +36,12 @@ class AddressAllocator {
   void load_all_bindings();
   // Reads at once the routes that check_overlap() would read for each of `prefixes`.
   void load_overlapping_routes(const std::vector<IpPrefix>& prefixes);
-  // Returns a free address of the shard with the fewest bindings, or nothing if all pools are full. Unless
-  // `shard_id` is 0, the address is portable or belongs to that shard.
-  std::optional<AddressBinding> allocate_address(ShardId shard_id);
+  // Returns a free address of the shard with the fewest bindings, or nothing if the pools that offer them
+  // for `pool_name` are full. Unless `shard_id` is 0, the address is portable or belongs to that shard.
+  std::optional<AddressBinding> allocate_address(ShardId shard_id, const std::string& pool_name = {});
+  // Returns null if no pool has the address.
+  [[nodiscard]] const Pool* find_pool(uint32_t ipv4_address) const;
+  [[nodiscard]] bool has_pool(const std::string& pool_name) const;
   // Returns what comes with `ipv4_address`, whether it is free or not.
   [[nodiscard]] AddressBinding describe_address(uint32_t ipv4_address) const;
   // `holder` is a subscriber's name for error messages. A subscriber's routed prefixes may overlap its earlier ones.
@@ -47,7 +52,7 @@ class AddressAllocator {
   // Call it after committing the proposals. It does nothing if another process has stored its cursors meanwhile.
   void store_cursors();
 
-  // Returns the condition that no pool has been removed since the allocator read them.
+  // Returns the condition that no pool has been removed or changed since the allocator read them.
   [[nodiscard]] Transaction::Condition make_pool_condition() const;
   [[nodiscard]] const GroupPrefixes& get_group_prefixes() const { return group_prefixes_; }
   // The counts are exact after load_all_bindings().
@@ -66,16 +71,22 @@ class AddressAllocator {
     uint32_t capacity = 0;
     // Until the next load_all_bindings(), it includes addresses that were freed.
     uint32_t bound_count = 0;
-    uint32_t next_offset = first_pool_offset;
+    uint32_t first_offset = get_first_offset(layout);
+    uint32_t next_offset = first_offset;
     // See provisioning::BlockCursor.
     int64_t max_event_time = 0;
   };
 
-  std::optional<AddressBinding> allocate_after_cursors();
-  // Ignores the cursors. Only a subscriber that has lost its address in a restore has a shard and needs an address.
-  std::optional<AddressBinding> allocate_for_shard(ShardId shard_id);
+  std::optional<AddressBinding> allocate_after_cursors(const std::string& pool_name);
+  // Ignores the cursors. It serves a subscriber that changes its pool, or has lost its address in a restore.
+  std::optional<AddressBinding> allocate_for_shard(ShardId shard_id, const std::string& pool_name);
   // Restarts the search among the half of the free addresses that were freed first. Returns false if none is free.
-  bool rewind_cursors();
+  bool rewind_cursors(const std::string& pool_name);
+  [[nodiscard]] auto select_blocks(const std::string& pool_name) {
+    return blocks_ | std::views::filter([this, pool_name](const Block& block) {
+             return pools_[block.pool_index].offers_addresses(pool_name);
+           });
+  }
   // Returns the time of the address's latest event, 0 if it has none, and nothing unless the address is free.
   std::optional<int64_t> find_release_time(const AddressBinding& binding);
   // Reads the history of the /24 network of `ipv4_address`.
@@ -108,7 +119,8 @@ class AddressAllocator {
   absl::flat_hash_set<std::string> loaded_prefixes_;
   bool has_all_routes_ = false;
   bool has_all_bindings_ = false;
-  bool is_full_ = false;
+  // The values of `pool_name` for which no address is left.
+  absl::flat_hash_set<std::string> full_pool_names_;
   // The upper 24 bits of the free addresses that find_release_time() has examined.
   absl::flat_hash_set<uint32_t> examined_networks_;
   // By the upper 24 bits of the addresses whose history was read, the time of each address's latest event.

@@ -1,7 +1,7 @@
 #include "provisioning/address_pools.h"
 
 #include <absl/strings/numbers.h>
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <bit>
@@ -12,8 +12,11 @@
 #include "ledger/bundle_state.h"
 #include "ledger/keys.h"
 #include "provisioning/address_allocator.h"
+#include "provisioning/audited_commit.h"
 #include "provisioning/import_lock.h"
 #include "provisioning/provisioning_keys.h"
+#include "provisioning/subscriber_change.h"
+#include "wire/site_documents.h"
 
 namespace stackbond {
 namespace {
@@ -36,6 +39,49 @@ void validate_prefix(const IpPrefix& prefix, bool is_ipv4, int max_length) {
   }
 }
 
+uint64_t count_addresses(const Pool& pool) {
+  return count_pool_addresses(pool.ipv4_prefix, pool.ipv6_prefix, pool.ipv6_length);
+}
+
+Pool parse_pool_record(const ledger::PoolRecord& record) {
+  return {IpPrefix::parse(record.ipv4_prefix()).value_or(IpPrefix{}),
+          IpPrefix::parse(record.ipv6_prefix()),
+          static_cast<GatewayId>(record.gateway_id()),
+          record.shard_count(),
+          static_cast<uint8_t>(record.ipv6_length() != 0 ? record.ipv6_length() : 64),
+          record.uses_all_addresses(),
+          {record.name(), record.is_manual(), record.is_disabled()}};
+}
+
+// Returns the settings that differ, for the audit log.
+std::vector<std::string> describe_pool_changes(const PoolSettings& previous, const PoolSettings& settings) {
+  std::vector<std::string> details;
+  if (settings.name != previous.name) details.push_back("name=" + (settings.name.empty() ? "none" : settings.name));
+  if (settings.is_manual != previous.is_manual) details.emplace_back(settings.is_manual ? "manual=yes" : "manual=no");
+  if (settings.is_disabled != previous.is_disabled)
+    details.emplace_back(settings.is_disabled ? "disabled=yes" : "disabled=no");
+  return details;
+}
+
+// A gateway serves an address family of a shard only while its probes return.
+void check_probe_blocks(const std::vector<Pool>& pools) {
+  std::set<std::pair<ShardId, bool>> probed_families;
+  for (const Pool& pool : pools) {
+    for (const PoolBlock& block : list_blocks(pool)) {
+      if (block.has_probe_addresses)
+        probed_families.insert({{block.shard_id, false}, {block.shard_id, block.ipv6_prefix.has_value()}});
+    }
+  }
+  for (const Pool& pool : pools) {
+    for (const PoolBlock& block : list_blocks(pool)) {
+      if (probed_families.contains({block.shard_id, block.ipv6_prefix.has_value()})) continue;
+      throw std::runtime_error(fmt::format(
+          "{} uses all of its addresses, so the probes of shard {} need an ordinary pool{} with that shard",
+          pool.ipv4_prefix.to_string(), to_underlying(block.shard_id), pool.ipv6_prefix ? " with IPv6" : ""));
+    }
+  }
+}
+
 // Returns the number of pool keys, or nothing if `pool` exists.
 std::optional<size_t> check_new_pool(LedgerClient& client, const Pool& pool) {
   const size_t key_count = client.read_prefix(std::string(pool_prefix)).size();
@@ -46,6 +92,11 @@ std::optional<size_t> check_new_pool(LedgerClient& client, const Pool& pool) {
   if (pool.ipv6_prefix) allocator.check_overlap(*pool.ipv6_prefix);
   if (const std::optional<IpPrefix> prefix = find_unrouted_prefix(pool, client.subscriber_prefixes))
     throw std::invalid_argument(describe_unrouted_prefix(*prefix));
+  if (pool.uses_all_addresses) {
+    std::vector<Pool> all_pools{pool};
+    std::ranges::transform(pools, std::back_inserter(all_pools), &PoolUsage::pool);
+    check_probe_blocks(all_pools);
+  }
   return key_count;
 }
 
@@ -69,6 +120,7 @@ void check_pool_is_unused(LedgerClient& client, const IpPrefix& ipv4_prefix) {
                       usage.bound_count, ipv4_prefix.to_string()));
     }
   }
+  check_probe_blocks(other_pools);
   const std::set<uint32_t> shard_ids = list_shard_ids(other_pools);
   for (const auto& [id, record] : client.list_bundles()) {
     if (count_bound_addresses(record) == 0 || shard_ids.contains(record.gateway_id())) continue;
@@ -109,8 +161,10 @@ void check_subscriber_shards(LedgerClient& client, const Pool& new_pool) {
   const std::set<uint32_t> shard_ids = list_shard_ids(pools);
   const PoolBlock addresses{.ipv4_prefix = new_pool.ipv4_prefix};
   std::set<IpAddress> reserved_addresses;
-  for (const PoolBlock& block : list_blocks(new_pool))
-    reserved_addresses.insert({block.get_holder_probe_address(), block.get_standby_probe_address()});
+  for (const PoolBlock& block : list_blocks(new_pool)) {
+    if (block.has_probe_addresses)
+      reserved_addresses.insert({block.get_holder_probe_address(), block.get_standby_probe_address()});
+  }
   uint32_t highest_missing_id = 0;
   for (const auto& [id, record] : client.list_bundles()) {
     if (const IpAddress address = IpAddress::from_ipv4(record.ipv4_address()); reserved_addresses.contains(address)) {
@@ -146,10 +200,12 @@ KeyValue wait_for_route_lock(LedgerClient& client) {
 
 std::vector<PoolBlock> list_blocks(const Pool& pool) { return list_pool_blocks(make_pool_record(pool)); }
 
+uint32_t get_first_offset(const PoolBlock& block) { return block.has_probe_addresses ? 2 : 0; }
+
 uint32_t get_capacity(const PoolBlock& block) {
-  const uint64_t end_offset =
-      std::min(PrefixRange(block.ipv4_prefix).size - 1, count_pool_addresses(block.ipv4_prefix, block.ipv6_prefix));
-  return static_cast<uint32_t>(end_offset - first_pool_offset);
+  const uint64_t end_offset = std::min(PrefixRange(block.ipv4_prefix).size - (block.has_probe_addresses ? 1 : 0),
+                                       count_pool_addresses(block.ipv4_prefix, block.ipv6_prefix, block.ipv6_length));
+  return static_cast<uint32_t>(end_offset - get_first_offset(block));
 }
 
 ledger::PoolRecord make_pool_record(const Pool& pool) {
@@ -158,23 +214,33 @@ ledger::PoolRecord make_pool_record(const Pool& pool) {
   if (pool.ipv6_prefix) record.set_ipv6_prefix(pool.ipv6_prefix->to_string());
   record.set_gateway_id(to_underlying(pool.gateway_id));
   record.set_shard_count(pool.shard_count);
+  if (pool.ipv6_length != 64) record.set_ipv6_length(pool.ipv6_length);
+  record.set_uses_all_addresses(pool.uses_all_addresses);
+  record.set_name(pool.settings.name);
+  record.set_is_manual(pool.settings.is_manual);
+  record.set_is_disabled(pool.settings.is_disabled);
   return record;
 }
 
 uint32_t choose_shard_count(const Pool& pool) {
-  const uint64_t block_count = count_pool_addresses(pool.ipv4_prefix, pool.ipv6_prefix) / min_default_block_size;
+  const uint64_t block_count = count_addresses(pool) / min_default_block_size;
   return static_cast<uint32_t>(std::clamp<uint64_t>(block_count, 1, default_shard_count));
 }
 
 void validate_pool(const Pool& pool) {
   validate_prefix(pool.ipv4_prefix, true, 30);
-  if (pool.ipv6_prefix) validate_prefix(*pool.ipv6_prefix, false, 62);
+  if (pool.ipv6_length < min_delegated_length || pool.ipv6_length > 64) {
+    throw std::invalid_argument(
+        fmt::format("the IPv6 length must be from {} to 64, not {}", min_delegated_length, pool.ipv6_length));
+  }
+  if (pool.ipv6_length != 64 && !pool.ipv6_prefix) throw std::invalid_argument("an IPv6 length needs an IPv6 prefix");
+  if (pool.ipv6_prefix) validate_prefix(*pool.ipv6_prefix, false, pool.ipv6_length - 2);
+  if (!pool.settings.name.empty()) validate_name("pool", pool.settings.name);
   if (pool.gateway_id != GatewayId{}) {
     if (pool.shard_count != 0) throw std::invalid_argument("a pool of one gateway cannot be divided among shards");
     return;
   }
-  const uint64_t limit =
-      std::min<uint64_t>(max_shard_count, count_pool_addresses(pool.ipv4_prefix, pool.ipv6_prefix) / min_block_size);
+  const uint64_t limit = std::min<uint64_t>(max_shard_count, count_addresses(pool) / min_block_size);
   if (!std::has_single_bit(pool.shard_count) || pool.shard_count > limit) {
     throw std::invalid_argument(fmt::format("the shard count of {} must be a power of two from 1 to {}, not {}",
                                             pool.ipv4_prefix.to_string(), limit, pool.shard_count));
@@ -186,6 +252,7 @@ void add_pool(LedgerClient& client, const Pool& pool) {
   validate_pool(pool);
   std::vector<std::string> details{"ipv4_prefix=" + pool.ipv4_prefix.to_string()};
   if (pool.ipv6_prefix) details.push_back("ipv6_prefix=" + pool.ipv6_prefix->to_string());
+  std::ranges::move(describe_pool_changes({}, pool.settings), std::back_inserter(details));
   for (int attempt_count = 0; check_new_pool(client, pool); ++attempt_count) {
     if (attempt_count == 0) check_subscriber_shards(client, pool);
     if (attempt_count > 0) ImportLock::wait_until_free(client);
@@ -201,6 +268,37 @@ void add_pool(LedgerClient& client, const Pool& pool) {
     release_route_lock(client, lock, attempt_count);
     if (is_applied) return;
   }
+}
+
+std::vector<Pool> select_pools(LedgerClient& client, const std::string& text) {
+  const bool is_prefix = text.find('/') != std::string::npos;
+  const IpPrefix prefix = is_prefix ? parse_prefix(text) : IpPrefix();
+  if (!is_prefix) validate_name("pool", text);
+  std::vector<Pool> pools = read_pools(client);
+  std::erase_if(pools, [&](const Pool& pool) { return pool.ipv4_prefix != prefix && pool.settings.name != text; });
+  if (pools.empty())
+    throw std::runtime_error(fmt::format("no pool {} {}", is_prefix ? "has the IPv4 prefix" : "is named", text));
+  return pools;
+}
+
+void change_pool(LedgerClient& client, const IpPrefix& ipv4_prefix, const PoolChange& change) {
+  while (const std::optional<KeyValue> entry = find_pool_entry(client, ipv4_prefix)) {
+    Pool pool = parse_pool_record(parse_ledger_record<ledger::PoolRecord>(*entry));
+    const PoolSettings previous = pool.settings;
+    pool.settings = {change.name.value_or(previous.name), change.is_manual.value_or(previous.is_manual),
+                     change.is_disabled.value_or(previous.is_disabled)};
+    validate_pool(pool);
+    std::vector<std::string> details = describe_pool_changes(previous, pool.settings);
+    if (details.empty()) return;
+    details.insert(details.begin(), "ipv4_prefix=" + ipv4_prefix.to_string());
+    ImportLock::wait_until_free(client);
+    Transaction transaction = make_replacement(*entry, make_pool_record(pool).SerializeAsString());
+    transaction.conditions.push_back(ImportLock::make_free_condition());
+    transaction.writes.push_back({std::string(pool_removal_key), ipv4_prefix.to_string()});
+    transaction.writes.push_back(make_audit_write(pool_subject, "change pool", details, client.create_stamp()));
+    if (commit_audited_transactions(client, {transaction}).front().is_applied) return;
+  }
+  throw std::runtime_error(fmt::format("no pool has the IPv4 prefix {}", ipv4_prefix.to_string()));
 }
 
 void remove_pool(LedgerClient& client, const IpPrefix& ipv4_prefix) {
@@ -243,10 +341,7 @@ std::vector<Pool> read_pools(LedgerClient& client) {
   std::vector<Pool> pools;
   for (const KeyValue& entry : client.read_prefix(std::string(pool_prefix))) {
     const auto record = parse_ledger_record<ledger::PoolRecord>(entry);
-    if (record.is_removed()) continue;
-    validate_pool(pools.emplace_back(Pool{IpPrefix::parse(record.ipv4_prefix()).value_or(IpPrefix{}),
-                                          IpPrefix::parse(record.ipv6_prefix()),
-                                          static_cast<GatewayId>(record.gateway_id()), record.shard_count()}));
+    if (!record.is_removed()) validate_pool(pools.emplace_back(parse_pool_record(record)));
   }
   std::ranges::sort(pools, {}, [](const Pool& pool) { return pool.ipv4_prefix.address; });
   return pools;
@@ -256,7 +351,12 @@ uint64_t sum_pool_capacities(LedgerClient& client) {
   uint64_t capacity = 0;
   for (const Pool& pool : read_pools(client)) {
     if (find_unrouted_prefix(pool, client.subscriber_prefixes)) continue;
-    for (const PoolBlock& block : list_blocks(pool)) capacity += get_capacity(block);
+    if (pool.offers_addresses("")) {
+      for (const PoolBlock& block : list_blocks(pool)) capacity += get_capacity(block);
+      continue;
+    }
+    for (const KeyValue& entry : client.read_prefixes(address_prefix, list_overlap_text_prefixes(pool.ipv4_prefix)))
+      capacity += PrefixRange(pool.ipv4_prefix).contains(parse_ipv4_address(entry.key.substr(address_prefix.size())));
   }
   return capacity;
 }

@@ -12,20 +12,39 @@
 
 namespace stackbond {
 
-// No subscriber gets a block's network address, or the one after it, which is left to the operator's router.
-inline constexpr uint32_t first_pool_offset = 2;
+// What an operator can change of a pool. See ledger::PoolRecord.
+struct PoolSettings {
+  std::string name;
+  bool is_manual = false;
+  bool is_disabled = false;
+
+  friend bool operator==(const PoolSettings&, const PoolSettings&) = default;
+};
 
 struct Pool {
-  // /8 to /30. Each block's addresses are bound in ascending order from the third one; the last one is not used.
+  // /8 to /30. Each block's addresses are bound in ascending order from get_first_offset().
   IpPrefix ipv4_prefix;
-  // /8 to /62. The subscriber with the IPv4 address at offset N gets the /64 at offset N, so a prefix with fewer /64s
-  // than that limits the capacity.
+  // The subscriber with the IPv4 address at offset N gets the Nth prefix of `ipv6_length`, so a prefix with fewer of
+  // those limits the capacity.
   std::optional<IpPrefix> ipv6_prefix;
   // Exactly one of these two is not 0; see ledger::PoolRecord.
   GatewayId gateway_id{};
   uint32_t shard_count = 0;
+  uint8_t ipv6_length = 64;
+  bool uses_all_addresses = false;
+  PoolSettings settings;
 
+  // Returns whether a subscriber that asks for `pool_name`, or for no pool with an empty one, may get an address.
+  [[nodiscard]] bool offers_addresses(const std::string& pool_name) const {
+    return !settings.is_disabled && (pool_name.empty() ? !settings.is_manual : settings.name == pool_name);
+  }
   friend bool operator==(const Pool&, const Pool&) = default;
+};
+
+struct PoolChange {
+  std::optional<std::string> name;
+  std::optional<bool> is_manual;
+  std::optional<bool> is_disabled;
 };
 
 struct PoolUsage {
@@ -36,6 +55,8 @@ struct PoolUsage {
 };
 
 std::vector<PoolBlock> list_blocks(const Pool& pool);
+// The subscribers' addresses of `block` begin at this offset.
+uint32_t get_first_offset(const PoolBlock& block);
 uint32_t get_capacity(const PoolBlock& block);
 ledger::PoolRecord make_pool_record(const Pool& pool);
 // Returns the default shard_count for the prefixes of `pool`.
@@ -45,15 +66,21 @@ void validate_pool(const Pool& pool);
 // Does nothing if the same pool exists. Rejects any other overlap with a pool, a routed prefix or GroupPrefixes, and a
 // pool that is not routed.
 void add_pool(LedgerClient& client, const Pool& pool);
-// Throws std::runtime_error if a subscriber has an address of the pool, or is in a shard that no other pool has.
+// Returns the pool with the IPv4 prefix `text`, or all with that name. Throws std::runtime_error if there is none.
+std::vector<Pool> select_pools(LedgerClient& client, const std::string& text);
+// An address that another process is binding meanwhile obeys the new settings.
+void change_pool(LedgerClient& client, const IpPrefix& ipv4_prefix, const PoolChange& change);
+// Throws std::runtime_error if a subscriber has an address of the pool, or if a subscriber or a pool needs one of its
+// shards.
 void remove_pool(LedgerClient& client, const IpPrefix& ipv4_prefix);
 // Returns a prefix of `pool` that has a block outside `subscriber_prefixes`.
 std::optional<IpPrefix> find_unrouted_prefix(const Pool& pool, const std::vector<IpPrefix>& subscriber_prefixes);
 // Returns the gateway with the lowest max_subscribers.
 std::optional<ledger::GatewayRecord> find_smallest_gateway(const std::map<GatewayId, ledger::GatewayRecord>& gateways);
 std::vector<PoolUsage> list_pools(LedgerClient& client);
-// Unlike list_pools(), these two read no binding.
+// Unlike list_pools(), it reads no binding.
 std::vector<Pool> read_pools(LedgerClient& client);
+// Of a pool that is manual or disabled, only the bound addresses count.
 uint64_t sum_pool_capacities(LedgerClient& client);
 
 // Throws std::invalid_argument unless `prefix` is an IPv4 /8 to /32 or an IPv6 /8 to /64 without further bits set.

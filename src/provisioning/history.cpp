@@ -10,6 +10,8 @@
 #include <map>
 #include <set>
 
+#include "base/host_prefix.h"
+#include "ledger/site_log.h"
 #include "provisioning/address_pools.h"
 #include "provisioning/audited_commit.h"
 #include "provisioning/commit_window.h"
@@ -116,24 +118,25 @@ std::vector<BindingInterval> read_overlapping_intervals(LedgerClient& client, co
   return result;
 }
 
-// Returns the IPv4 addresses of `pool` whose /64s overlap `prefix`.
+// Returns the IPv4 addresses of `pool` whose IPv6 prefixes overlap `prefix`.
 std::optional<IpPrefix> map_to_ipv4(const Pool& pool, const IpPrefix& prefix) {
   if (!pool.ipv6_prefix || !PrefixRange(*pool.ipv6_prefix).overlaps(PrefixRange(prefix))) return std::nullopt;
   const int length = std::max(prefix.length, pool.ipv6_prefix->length);
-  const uint64_t offset = prefix.length < length ? 0 : PrefixRange(prefix).first - PrefixRange(*pool.ipv6_prefix).first;
+  const uint64_t offset = prefix.length < length ? 0
+                                                 : (PrefixRange(prefix).first - PrefixRange(*pool.ipv6_prefix).first) >>
+                                                       (64 - pool.ipv6_length);
   if (offset >= PrefixRange(pool.ipv4_prefix).size) return std::nullopt;
   return IpPrefix{IpAddress::from_ipv4(pool.ipv4_prefix.address.to_ipv4() + static_cast<uint32_t>(offset)),
-                  static_cast<uint8_t>(std::max<int>(length - 32, pool.ipv4_prefix.length))};
+                  static_cast<uint8_t>(std::clamp<int>(32 - (pool.ipv6_length - length), pool.ipv4_prefix.length, 32))};
 }
 
 std::optional<IpPrefix> find_ipv6_prefix(const std::vector<Pool>& pools, const std::string& binding) {
   const PrefixRange range(parse_binding(binding));
   for (const Pool& pool : pools) {
     if (!pool.ipv6_prefix || !PrefixRange(pool.ipv4_prefix).overlaps(range)) continue;
-    IpPrefix prefix{.length = 64};
-    boost::endian::store_big_u64(prefix.address.bytes.data(), PrefixRange(*pool.ipv6_prefix).first + range.first -
-                                                                  PrefixRange(pool.ipv4_prefix).first);
-    return prefix;
+    const PoolBlock whole{{}, pool.ipv4_prefix, pool.ipv6_prefix, pool.ipv6_length};
+    const auto offset = static_cast<uint32_t>(range.first - PrefixRange(pool.ipv4_prefix).first);
+    return make_ipv6_prefix(whole.get_addresses(offset).ipv6_prefix, pool.ipv6_length);
   }
   return std::nullopt;
 }
@@ -197,6 +200,12 @@ std::vector<provisioning::AuditRecord> read_audit_log(LedgerClient& client, std:
   return records;
 }
 
+void commit_audit_record(LedgerClient& client, const Subscriber& subscriber, const std::string& action,
+                         const std::vector<std::string>& details) {
+  auto [key, value] = make_audit_write(subscriber.record.name(), action, details, client.create_stamp(), subscriber.id);
+  client.commit_transactions({make_replacement({std::move(key)}, std::move(value))});
+}
+
 provisioning::HistoryRetention read_history_retention(LedgerClient& client) {
   auto retention = parse_ledger_record<provisioning::HistoryRetention>(
       client.read_keys({std::string(history_retention_key)}).front());
@@ -225,6 +234,11 @@ size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count, co
   for (const KeyValue& entry : client.read_prefix(std::string(audit_prefix))) {
     if (entry.key.starts_with(restore_prefix)) continue;
     if (to_wall_time(parse_ledger_record<provisioning::AuditRecord>(entry).time()) < horizon)
+      delete_keys({{entry.key, entry.revision}});
+  }
+  for (const KeyValue& entry : client.read_prefix(std::string(outage_prefix))) {
+    const auto chunk = parse_ledger_record<ledger::OutageChunk>(entry);
+    if (chunk.outages().empty() || from_log_time(get_end_time(*chunk.outages().rbegin())) < now - outage_retention)
       delete_keys({{entry.key, entry.revision}});
   }
   client.commit_transactions(deletions);

@@ -10,6 +10,7 @@
 #include "ledger/history_records.h"
 #include "provisioning/group_clock.h"
 #include "provisioning/ledger_client.h"
+#include "provisioning/subscriber_change.h"
 
 namespace stackbond {
 
@@ -28,7 +29,7 @@ struct TimeBounds {
 // One subscriber's tenure of an IPv4 address or a routed prefix. It includes its start, and excludes its end.
 struct BindingInterval {
   std::string binding;
-  // The /64 that comes with an address.
+  // The IPv6 prefix that comes with an address.
   std::optional<IpPrefix> ipv6_prefix;
   BundleId subscriber_id{};
   std::string subscriber_name;
@@ -49,13 +50,17 @@ std::vector<BindingInterval> read_address_history(LedgerClient& client, IpPrefix
 // Returns the audit records of `subject`, or all if it is empty, oldest first.
 std::vector<provisioning::AuditRecord> read_audit_log(LedgerClient& client, std::string_view subject);
 
+// Records an action that changes nothing in the ledger, such as a capture.
+void commit_audit_record(LedgerClient& client, const Subscriber& subscriber, const std::string& action,
+                         const std::vector<std::string>& details);
+
 // Its day_count is never 0.
 provisioning::HistoryRetention read_history_retention(LedgerClient& client);
 
 // Stores `day_count` if it is given. Then deletes the audit records, usage snapshots and intervals that have ended
-// before the retention, and returns their number. That reads the whole history, so without `day_count` it is done once
-// per day. Without `day_count`, it throws std::runtime_error if the date has advanced by more than a week since the
-// previous run and only one host's clock shows that.
+// before the retention and the sites' expired outages, and returns their number. That reads the whole history, so
+// without `day_count` it is done once per day. Without `day_count`, it throws std::runtime_error if the date has
+// advanced by more than a week since the previous run and only one host's clock shows that.
 size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count, const GroupClock& clock = {});
 
 // Parses a time in the form of RFC 3339, an age such as "90m", "12h" or "7d", or "now".

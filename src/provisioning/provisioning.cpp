@@ -83,7 +83,8 @@ void add_write(Transaction& transaction, const std::string& key, Revision expect
 }
 
 void add_history(Transaction& transaction, const Subscriber& subscriber, const ledger::BundleRecord& previous,
-                 const ChangeStamp& stamp) {
+                 ChangeStamp stamp, const std::string& remote_actor) {
+  if (!remote_actor.empty()) stamp.actor = remote_actor;
   std::ranges::move(make_history_writes(subscriber.id, previous, subscriber.record, stamp),
                     std::back_inserter(transaction.writes));
 }
@@ -104,6 +105,8 @@ struct Task {
   std::string error;
   // Set if the change assigns a profile.
   std::optional<Transaction::Condition> profile_condition;
+  // Set if check_state has refused `stored`.
+  bool is_dropped = false;
 
   [[nodiscard]] bool is_addition() const { return stored.bundle_revision == 0; }
   [[nodiscard]] bool needs_identifier() const { return is_addition() && reserved_id == BundleId{}; }
@@ -145,7 +148,12 @@ void read_stored_states(LedgerClient& client, std::vector<Task>& tasks) {
   for (StoredSubscriber& stored : read_subscribers(client, name_keys)) {
     // An earlier attempt was applied, and the subscriber has been removed since. Its identifier stays used.
     if (stored.subscriber.id == task->reserved_id) task->reserved_id = {};
-    (task++)->stored = stored.is_active() ? std::move(stored) : StoredSubscriber{.name_revision = stored.name_revision};
+    const std::optional<RemoteRequest>& request = task->change->remote_request;
+    task->is_dropped = request && request->check_state && !request->check_state(stored.subscriber);
+    StoredSubscriber free_name{.name_revision = stored.name_revision};
+    // A repeat of the removal must not remove the name's next subscriber.
+    *free_name.subscriber.record.mutable_api_requests() = stored.subscriber.record.api_requests();
+    (task++)->stored = std::move(stored.is_active() ? stored : free_name);
   }
 }
 
@@ -158,7 +166,7 @@ void drop_outdated_tasks(LedgerClient& client, std::vector<Task>& tasks, ChangeR
   const std::vector<TransactionResult> results = client.commit_transactions(checks);
   auto check = results.begin();
   std::erase_if(tasks, [&](const Task& task) {
-    if (task.change->additions.conditions.empty() || (check++)->is_applied) return false;
+    if ((task.change->additions.conditions.empty() || (check++)->is_applied) && !task.is_dropped) return false;
     result.outdated_indexes.push_back(task.index);
     return true;
   });
@@ -184,7 +192,7 @@ std::optional<AddressAllocator> plan_records(LedgerClient& client, std::vector<T
   const auto binding_task_count = std::ranges::count_if(tasks, [](const Task& task) {
     const auto& state = task.change->radius_state;
     const bool has_coa = state && (state->has_coa() || task.stored.subscriber.record.radius_state().has_coa());
-    return task.change->ipv4_address || task.change->routed_prefixes || has_coa ||
+    return task.change->ipv4_address || task.change->routed_prefixes || task.change->pool || has_coa ||
            task.stored.subscriber.record.ipv4_address() == 0;
   });
   if (binding_task_count > 0) allocator.emplace(client);
@@ -195,7 +203,7 @@ std::optional<AddressAllocator> plan_records(LedgerClient& client, std::vector<T
   if (std::ranges::any_of(tasks, [](const Task& task) { return !task.change->profile.value_or("").empty(); }))
     profiles.emplace(client);
   const auto run_step = [&](Task& task, const auto& step) {
-    if (!task.change->radius_state) return errors.run_check(task.change->origin, step);
+    if (!task.change->radius_state && !task.change->remote_request) return errors.run_check(task.change->origin, step);
     try {
       if (task.error.empty()) step();
     } catch (const LedgerTimeout&) {
@@ -250,7 +258,8 @@ std::optional<Transaction> make_transaction(const Task& task, const Transaction:
   for (const std::string& binding : task.new_bindings) add_write(transaction, make_binding_key(binding), 0, id_text);
   add_write(transaction, make_bundle_key(task.result->id), task.stored.bundle_revision, std::move(value));
   transaction.writes.push_back(make_notice(task.result->id, task.result->record));
-  add_history(transaction, *task.result, task.stored.subscriber.record, stamp);
+  add_history(transaction, *task.result, task.stored.subscriber.record, stamp,
+              task.change->remote_request ? task.change->remote_request->actor : "");
   if (task.pool_condition) transaction.conditions.push_back(*task.pool_condition);
   if (task.profile_condition) transaction.conditions.push_back(*task.profile_condition);
   if (task.needs_route_lock()) transaction.conditions.push_back(route_lock);
@@ -410,17 +419,20 @@ std::vector<Subscriber> list_subscribers(LedgerClient& client, const SubscriberP
   return subscribers;
 }
 
-Subscriber remove_subscriber(LedgerClient& client, const std::string& name) {
+Subscriber remove_subscriber(LedgerClient& client, const std::string& name, const RemoteRequest& request) {
   auto [subscriber, name_revision, revision] = read_subscriber(client, name);
-  if (revision == 0) throw std::runtime_error(fmt::format("no subscriber is named {}", name));
   ledger::BundleRecord& record = subscriber.record;
-  for (ledger::BundleRecord previous = record; mark_removed(record); previous = record) {
+  while (!request.check_state || request.check_state(subscriber)) {
+    if (revision == 0) throw std::runtime_error(fmt::format("no subscriber is named {}", name));
+    const ledger::BundleRecord previous = record;
+    if (!mark_removed(record)) break;
+    append_api_request(request, record);
     stamp_changes(previous, record, read_next_stamp(client));
     Transaction transaction;
     add_write(transaction, make_bundle_key(subscriber.id), revision, record.SerializeAsString());
     transaction.writes.push_back(make_notice(subscriber.id, record));
     const ChangeStamp stamp = client.create_stamp();
-    add_history(transaction, subscriber, previous, stamp);
+    add_history(transaction, subscriber, previous, stamp, request.actor);
     const TransactionResult result = commit_in_window(client, {transaction}, stamp.time).front();
     if (result.is_applied) break;
     record = parse_ledger_record<ledger::BundleRecord>(result.current.front());

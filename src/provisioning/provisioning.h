@@ -21,19 +21,15 @@
 
 namespace stackbond {
 
-struct Subscriber {
-  BundleId id{};
-  ledger::BundleRecord record;
-};
-
 struct ChangeResult {
   // In the order of the changes.
   std::vector<Subscriber> subscribers;
   size_t added_count = 0;
   size_t changed_count = 0;
-  // The changes that were dropped because a condition of their `additions` has failed.
+  // The changes that were dropped because a condition of their `additions`, or their check_state, has failed.
   std::vector<size_t> outdated_indexes;
-  // By index, why a change with a radius_state conflicts with the ledger. That does not prevent the other changes.
+  // By index, why a change with a radius_state or a remote_request conflicts with the ledger. That does not prevent
+  // the other changes.
   std::map<size_t, std::string> errors;
 };
 
@@ -65,8 +61,9 @@ struct SubscriberPage {
 // Returns subscribers in the order of their identifiers. A small page takes time in proportion to its size.
 std::vector<Subscriber> list_subscribers(LedgerClient& client, const SubscriberPage& page);
 
-// Marks the subscriber as removed and fences its owner. Its bindings enter quarantine. Repeating it changes nothing.
-Subscriber remove_subscriber(LedgerClient& client, const std::string& name);
+// Marks the subscriber as removed and fences its owner. Its bindings enter quarantine. Repeating it changes nothing,
+// and neither does a request that its check_state drops.
+Subscriber remove_subscriber(LedgerClient& client, const std::string& name, const RemoteRequest& request = {});
 
 // Deletes the member record of an evicted server, which then no longer counts toward the reserve for orphans. A server
 // that is still running registers again.

@@ -63,17 +63,23 @@ void read_patterns(const ConfigValue& table, std::string_view key, std::vector<s
   }
 }
 
+void read_ipv4_prefixes(const ConfigValue& table, std::string_view key, std::vector<IpPrefix>& prefixes) {
+  const std::optional<ConfigValue> array = table.find(key);
+  if (!array) return;
+  prefixes.clear();
+  for (const ConfigValue& value : array->to_array(0, max_pattern_count)) {
+    if (!prefixes.emplace_back(read_route_prefix(value)).address.is_ipv4())
+      value.throw_error("expected an IPv4 prefix");
+  }
+}
+
 void read_service_mapping(const ConfigValue& table, GroupOptions& options) {
   read_patterns(table, "block_attributes", options.block_attributes);
+  read_patterns(table, "restrict_on", options.restrict_on);
   read_patterns(table, "ignored_attributes", options.ignored_attributes);
   options.default_rates = read_default_rates(table);
-  const std::optional<ConfigValue> array = table.find("block_prefixes");
-  if (!array) return;
-  options.block_prefixes.clear();
-  for (const ConfigValue& value : array->to_array(0, max_pattern_count)) {
-    const IpPrefix& prefix = options.block_prefixes.emplace_back(read_route_prefix(value));
-    if (!prefix.address.is_ipv4()) value.throw_error("expected an IPv4 prefix");
-  }
+  read_ipv4_prefixes(table, "block_prefixes", options.block_prefixes);
+  read_ipv4_prefixes(table, "restrict_addresses", options.restrict_addresses);
 }
 
 std::string format_patterns(const char* key, std::vector<std::string> patterns) {
@@ -93,6 +99,11 @@ std::string format_optional_keys(const GroupOptions& options) {
   if (!options.ignored_attributes.empty()) text += format_patterns("ignored_attributes", options.ignored_attributes);
   if (options.block_prefixes != defaults.block_prefixes)
     text += fmt::format("block_prefixes = {}\n", format_addresses(options.block_prefixes));
+  if (!options.restrict_on.empty()) text += format_patterns("restrict_on", options.restrict_on);
+  if (!options.restrict_addresses.empty())
+    text += fmt::format("restrict_addresses = {}\n", format_addresses(options.restrict_addresses));
+  if (options.coa_requires_message_authenticator)
+    text += fmt::format("coa_requires_message_authenticator = {}\n", *options.coa_requires_message_authenticator);
   return text;
 }
 
@@ -133,6 +144,8 @@ GroupOptions read_group_options(const ConfigValue& table) {
   if (const auto value = table.find("interim_interval_s")) options.interim_interval = value->to_integer(1, 86400) * 1s;
   if (const auto value = table.find("require_message_authenticator"))
     options.requires_message_authenticator = value->to_bool();
+  if (const auto value = table.find("coa_requires_message_authenticator"))
+    options.coa_requires_message_authenticator = value->to_bool();
   read_service_mapping(table, options);
   return options;
 }

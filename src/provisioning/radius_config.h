@@ -36,11 +36,16 @@ struct GroupOptions {
   // Whether answers, CoA-Requests and Disconnect-Requests must have a Message-Authenticator. Without a value, only an
   // answer must, and only once its server has sent one in an answer with the same code.
   std::optional<bool> requires_message_authenticator;
+  // Replaces it for CoA-Requests and Disconnect-Requests.
+  std::optional<bool> coa_requires_message_authenticator;
   // Each is "NAME" or "NAME=VALUE", with the wildcards of a shell.
   std::vector<std::string> block_attributes = list_default_block_attributes();
   std::vector<std::string> ignored_attributes;
   // A Framed-IP-Address in one of these blocks, unless a pool has it. The default covers Splynx's reject pools.
   std::vector<IpPrefix> block_prefixes{{IpAddress::from_ipv4(0x0afa'0000), 16}};
+  // These two are like block_attributes and block_prefixes, and take precedence. They restrict instead of suspending.
+  std::vector<std::string> restrict_on;
+  std::vector<IpPrefix> restrict_addresses;
   DefaultRates default_rates;
 };
 

@@ -41,6 +41,11 @@ void RecordEditor::apply_settings() {
     record_.set_profile(*change_.profile);
     notify_owner();
   }
+  if (change_.is_restricted && *change_.is_restricted != record_.is_restricted()) {
+    record_.set_is_restricted(*change_.is_restricted);
+    notify_owner();
+  }
+  if (change_.remote_request) append_api_request(*change_.remote_request, record_);
   if (change_.replaces_labels || !change_.labels.empty()) apply_labels();
   const bool is_suspended = change_.is_suspended.value_or(record_.is_suspended());
   if (is_suspended && !record_.is_suspended()) fence_owner(record_);
@@ -60,7 +65,9 @@ void RecordEditor::apply_keys() {
   if (id_ == BundleId{}) {
     if (key.empty() && !change_.may_lack_key) {
       throw std::runtime_error(fmt::format("no subscriber is named {}, and adding one needs {}", change_.name,
-                                           change_.enrolment ? "--add" : "a public key"));
+                                           change_.enrolment     ? "--add"
+                                           : change_.is_imported ? "a public key, an address or a pool"
+                                                                 : "a public key"));
     }
     record_.set_name(change_.name);
   }
@@ -88,6 +95,9 @@ void RecordEditor::apply_fixed_address(AddressAllocator& allocator) {
   if (!change_.ipv4_address || *change_.ipv4_address == record_.ipv4_address()) return;
   const AddressBinding binding = allocator.describe_address(*change_.ipv4_address);
   const std::string text = format_address(*change_.ipv4_address);
+  if (const Pool& pool = *allocator.find_pool(*change_.ipv4_address); pool.settings.is_disabled)
+    throw std::runtime_error(
+        fmt::format("the address {} is in the disabled pool {}", text, pool.ipv4_prefix.to_string()));
   // The bundle's fence and counters stay in its shard.
   if (record_.gateway_id() != 0 && to_underlying(binding.shard_id) != record_.gateway_id() && !binding.is_portable) {
     throw std::runtime_error(fmt::format(
@@ -99,21 +109,31 @@ void RecordEditor::apply_fixed_address(AddressAllocator& allocator) {
     allocator.reserve_address(*change_.ipv4_address, change_.name);
     new_bindings_.push_back(text);
   }
-  if (record_.ipv4_address() != 0) {
-    add_to_quarantine(format_address(record_.ipv4_address()));
-    // A session's acceptance names its addresses.
-    end_sessions(record_);
-  }
   set_address(binding);
 }
 
 void RecordEditor::apply_other_bindings(AddressAllocator& allocator) {
-  const auto shard_id = static_cast<ShardId>(record_.gateway_id());
-  if (const auto binding = record_.ipv4_address() == 0 ? allocator.allocate_address(shard_id) : std::nullopt) {
-    new_bindings_.push_back(format_address(binding->addresses.ipv4_address));
-    set_address(*binding);
+  const Pool* const pool = allocator.find_pool(record_.ipv4_address());
+  const bool changes_pool = change_.pool && (pool == nullptr || pool->settings.name != *change_.pool);
+  if (changes_pool && !allocator.has_pool(*change_.pool)) throw std::runtime_error("no pool is named " + *change_.pool);
+  if (changes_pool && change_.ipv4_address) {
+    throw std::runtime_error(
+        fmt::format("the address {} is in no pool named {}", format_address(*change_.ipv4_address), *change_.pool));
   }
+  if (changes_pool || record_.ipv4_address() == 0) apply_free_address(allocator);
   if (change_.routed_prefixes || change_.radius_state) apply_routed_prefixes(allocator);
+}
+
+void RecordEditor::apply_free_address(AddressAllocator& allocator) {
+  const auto binding =
+      allocator.allocate_address(static_cast<ShardId>(record_.gateway_id()), change_.pool.value_or(""));
+  if (!binding && change_.pool) {
+    throw std::runtime_error(
+        fmt::format("the pool {} is disabled or has no free address for subscriber {}", *change_.pool, change_.name));
+  }
+  if (!binding) return;
+  new_bindings_.push_back(format_address(binding->addresses.ipv4_address));
+  set_address(*binding);
 }
 
 void RecordEditor::apply_routed_prefixes(AddressAllocator& allocator) {
@@ -141,9 +161,15 @@ void RecordEditor::apply_routed_prefixes(AddressAllocator& allocator) {
 }
 
 void RecordEditor::set_address(const AddressBinding& binding) {
+  if (record_.ipv4_address() != 0) {
+    add_to_quarantine(format_address(record_.ipv4_address()));
+    // A session's acceptance names its addresses.
+    end_sessions(record_);
+  }
   if (record_.gateway_id() == 0) record_.set_gateway_id(to_underlying(binding.shard_id));
   record_.set_ipv4_address(binding.addresses.ipv4_address);
   record_.set_ipv6_prefix(binding.addresses.ipv6_prefix);
+  record_.set_ipv6_prefix_length(binding.ipv6_length != 64 ? binding.ipv6_length : 0);
 }
 
 bool RecordEditor::take_from_quarantine(const std::string& binding) {
@@ -171,6 +197,12 @@ std::vector<std::string> list_held_prefixes(const ledger::BundleRecord& record) 
   return prefixes;
 }
 
+void append_api_request(const RemoteRequest& request, ledger::BundleRecord& record) {
+  constexpr int max_api_request_count = 8;
+  if (request.identity) *record.add_api_requests() = *request.identity;
+  if (record.api_requests_size() > max_api_request_count) record.mutable_api_requests()->DeleteSubrange(0, 1);
+}
+
 // A removed record can have bindings if an earlier release has written it, or a restore has merged it.
 bool mark_removed(ledger::BundleRecord& record) {
   if (record.is_removed() && record.ipv4_address() == 0 && record.routed_prefixes().empty()) return false;
@@ -181,6 +213,7 @@ bool mark_removed(ledger::BundleRecord& record) {
   if (record.has_radius_state()) record.mutable_radius_state()->clear_coa();
   record.clear_ipv4_address();
   record.clear_ipv6_prefix();
+  record.clear_ipv6_prefix_length();
   record.clear_routed_prefixes();
   return true;
 }

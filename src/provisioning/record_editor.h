@@ -16,16 +16,18 @@ class RecordEditor {
   RecordEditor(SubscriberChange change, BundleId id, const ledger::BundleRecord& stored_record,
                ledger::BundleRecord& record, std::vector<std::string>& new_bindings);
 
-  // The keys, the rate plan, the profile, the labels, the suspension and the RADIUS state.
+  // The keys, the rate plan, the profile, the labels, the suspension, the restriction and the RADIUS state.
   void apply_settings();
   void apply_fixed_address(AddressAllocator& allocator);
-  // Binds any free address to a subscriber that has none, and the routed prefixes.
+  // Binds a free address to a subscriber that has none or changes its pool, and the routed prefixes.
   void apply_other_bindings(AddressAllocator& allocator);
 
  private:
   void apply_keys();
   void apply_labels();
   void apply_routed_prefixes(AddressAllocator& allocator);
+  void apply_free_address(AddressAllocator& allocator);
+  // Any former address enters quarantine.
   void set_address(const AddressBinding& binding);
   // Returns whether `binding` was in this subscriber's own quarantine, so that its key exists.
   bool take_from_quarantine(const std::string& binding);
@@ -41,6 +43,9 @@ class RecordEditor {
 
 // Returns the routed prefixes, and those that return after a CoA. Each has a binding key.
 std::vector<std::string> list_held_prefixes(const ledger::BundleRecord& record);
+
+// Adds the identity of `request`, if it has one, and drops the oldest beyond a limit.
+void append_api_request(const RemoteRequest& request, ledger::BundleRecord& record);
 
 // Fences the bundle with a final epoch and moves its bindings into quarantine. Returns false if that has been done.
 bool mark_removed(ledger::BundleRecord& record);

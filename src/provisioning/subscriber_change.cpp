@@ -60,6 +60,7 @@ void validate_change(const SubscriberChange& change) {
   validate_subscriber_name(change.name);
   if (change.routed_prefixes) validate_routed_prefixes(*change.routed_prefixes);
   if (change.profile && !change.profile->empty()) validate_profile_name(*change.profile);
+  if (change.pool) validate_name("pool", *change.pool);
   validate_labels(change.labels);
 }
 

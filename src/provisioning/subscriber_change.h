@@ -2,11 +2,13 @@
 
 // An operator's request for one subscriber, and the text forms of its values. Bad input throws std::invalid_argument.
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/address.h"
+#include "base/ids.h"
 #include "crypto/keys.h"
 #include "ledger/records.pb.h"
 #include "ledger/store.h"
@@ -18,10 +20,26 @@ inline constexpr size_t max_routed_prefix_count = 16;
 inline constexpr double min_rate_mbps = 0.1;
 inline constexpr double max_rate_mbps = 100'000;
 
+struct Subscriber {
+  BundleId id{};
+  ledger::BundleRecord record;
+};
+
+// What a client of the HTTP API adds to a change or a removal.
+struct RemoteRequest {
+  // Replaces the process's user in the audit log.
+  std::string actor;
+  // Becomes the latest of the record's api_requests.
+  std::optional<ledger::ApiRequest> identity;
+  // Gets the state on which each attempt is conditional: the name's latest subscriber, which may be removed, or else
+  // one with the identifier 0. The result false drops the request.
+  std::function<bool(const Subscriber&)> check_state;
+};
+
 // A field without a value leaves the subscriber's setting as it is.
 struct SubscriberChange {
   std::string name;
-  // Required to add a subscriber. For an existing one it must be the current or the next key.
+  // For an existing one it must be the current or the next key.
   std::optional<Key> public_key;
   // Accepted beside the current key until the site uses it. Giving the current key cancels a rotation.
   std::optional<Key> next_public_key;
@@ -52,6 +70,10 @@ struct SubscriberChange {
   // These change the subscriber's labels with their keys, and with `replaces_labels` remove all others.
   Labels labels;
   bool replaces_labels = false;
+  std::optional<bool> is_restricted;
+  // A subscriber without an address of a pool of this name gets one. It must have `ipv4_address` too.
+  std::optional<std::string> pool;
+  std::optional<RemoteRequest> remote_request;
 };
 
 // Accepts 1 to 64 ASCII letters, digits and the characters "-_.:@", beginning with a letter or a digit. `kind` is

@@ -18,6 +18,7 @@ namespace {
 
 struct Column {
   std::string_view name;
+  // Null for a column that only an import has.
   std::string (*format_cell)(const Subscriber&);
   // Null for a column that only the export has.
   void (*parse_cell)(const std::string&, SubscriberChange&);
@@ -41,7 +42,7 @@ bool parse_flag(const std::string& cell) {
   throw std::invalid_argument(fmt::format("invalid value {}: expected yes or no", quote_input(cell)));
 }
 
-constexpr std::array<Column, 11> columns{{
+constexpr std::array<Column, 13> columns{{
     {"name", [](const Subscriber& row) { return row.record.name(); },
      [](const std::string& cell, SubscriberChange& change) { change.name = cell; }},
     {"id", [](const Subscriber& row) { return std::to_string(to_underlying(row.id)); }, nullptr},
@@ -72,26 +73,36 @@ constexpr std::array<Column, 11> columns{{
        change.labels = parse_label_list(cell);
        change.replaces_labels = true;
      }},
+    {"restricted", [](const Subscriber& row) { return std::string(row.record.is_restricted() ? "yes" : "no"); },
+     [](const std::string& cell, SubscriberChange& change) { change.is_restricted = parse_flag(cell); }},
+    {"pool", nullptr,
+     [](const std::string& cell, SubscriberChange& change) {
+       if (!cell.empty()) change.pool = cell;
+     }},
 }};
 
 std::string normalize_heading(const std::string& heading) {
   return absl::StrReplaceAll(absl::AsciiStrToLower(heading), {{" ", "_"}, {"-", "_"}});
 }
 
-CsvRow list_column_names() {
+CsvRow list_column_names(bool is_export) {
   CsvRow names;
-  for (const Column& column : columns) names.emplace_back(column.name);
+  for (const Column& column : columns) {
+    if (!is_export || column.format_cell != nullptr) names.emplace_back(column.name);
+  }
   return names;
 }
+
+bool is_header_row(const CsvRow& row) { return std::ranges::count(row, "name", normalize_heading) > 0; }
 
 // Turns rows into changes by the columns of the header row.
 class RowParser {
  public:
   RowParser(CsvRow header, const CsvOptions& options) : header_(std::move(header)) {
-    if (std::ranges::count(header_, "name", normalize_heading) == 0) {
-      throw std::invalid_argument(
-          fmt::format(R"(expected a header row with the column "name" and the separator {}, got {}; see --separator)",
-                      quote_input({options.separator}), quote_input(header_.front())));
+    if (!is_header_row(header_)) {
+      const std::string separator = options.separator ? " and the separator " + quote_input({*options.separator}) : "";
+      throw std::invalid_argument(fmt::format(R"(expected a header row with the column "name"{}, got {})", separator,
+                                              quote_input(header_.front())));
     }
     for (const std::string& heading : header_) columns_.push_back(find_column(heading, options));
   }
@@ -110,6 +121,8 @@ class RowParser {
     for (size_t index = 0; index < columns_.size(); ++index) {
       if (columns_[index] != nullptr) parse_cell(*columns_[index], row[index], change);
     }
+    // A mistyped name in a file that only changes settings, or a row of totals, adds no subscriber.
+    change.may_lack_key = change.ipv4_address || change.pool;
     validate_change(change);
     return change;
   }
@@ -122,7 +135,8 @@ class RowParser {
     const auto* column = std::ranges::find(columns, name, &Column::name);
     if (column == columns.end()) {
       throw std::invalid_argument(fmt::format("unknown column {}: expected {}; --ignore-column skips it",
-                                              quote_input(heading), fmt::join(list_column_names(), ", ")));
+                                              quote_input(heading),
+                                              fmt::join(list_column_names(/*is_export=*/false), ", ")));
     }
     if (std::ranges::count(columns_, column) > 0) {
       throw std::invalid_argument(fmt::format("the column {} appears twice", name));
@@ -149,7 +163,7 @@ std::vector<SubscriberChange> read_subscriber_csv(std::istream& input, const std
   std::vector<SubscriberChange> changes;
   std::optional<RowParser> parser;
   ErrorList errors;
-  read_csv(input, name, options.separator, [&](size_t line_number, const CsvRow& row) {
+  read_csv_table(input, name, options.separator, is_header_row, [&](size_t line_number, const CsvRow& row) {
     const std::string origin = fmt::format("{}:{}", name, line_number);
     if (parser) return errors.run_check(origin, [&] { changes.emplace_back(parser->parse_row(row)).origin = origin; });
     errors.run_check(origin, [&] { parser.emplace(row, options); });
@@ -161,11 +175,13 @@ std::vector<SubscriberChange> read_subscriber_csv(std::istream& input, const std
 }
 
 std::string format_subscriber_csv(const std::vector<Subscriber>& subscribers, char separator) {
-  std::string text = format_csv_row(list_column_names(), separator);
+  std::string text = format_csv_row(list_column_names(/*is_export=*/true), separator);
   for (const Subscriber& subscriber : subscribers) {
     const Subscriber exported{subscriber.id, revert_coa_settings(subscriber.record)};
     CsvRow row;
-    for (const Column& column : columns) row.push_back(column.format_cell(exported));
+    for (const Column& column : columns) {
+      if (column.format_cell != nullptr) row.push_back(column.format_cell(exported));
+    }
     text += format_csv_row(row, separator);
   }
   return text;

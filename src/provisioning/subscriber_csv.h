@@ -11,7 +11,8 @@
 namespace stackbond {
 
 struct CsvOptions {
-  char separator = ',';
+  // Without one, it is that of the header row.
+  std::optional<char> separator;
   // Columns of the file that are not settings.
   std::vector<std::string> ignored_columns;
 };

@@ -45,6 +45,8 @@ void copy_setting(const ledger::BundleRecord& source, Setting setting, ledger::B
       return target.set_profile(source.profile());
     case Setting::labels:
       return target.mutable_labels()->CopyFrom(source.labels());
+    case Setting::restriction:
+      return target.set_is_restricted(source.is_restricted());
   }
 }
 

@@ -38,6 +38,7 @@ void start_session(Account& account, const ledger::BundleRecord& record, WallTim
   advance_session(session, now, Duration{});
   session.set_ipv4_address(record.ipv4_address());
   session.set_ipv6_prefix(record.ipv6_prefix());
+  session.set_ipv6_prefix_length(record.ipv6_prefix_length());
   session.set_awaits_answer(true);
   session.set_has_port_attributes(true);
 }

@@ -35,6 +35,7 @@ std::string describe_error(const AnswerTask& task) {
 SubscriberChange plan_settings(SubscriberSnapshot& snapshot, const AnswerTask& task, const GroupOptions& options,
                                WallTime now) {
   if (task.conflicts.size() > 1) return {.name = snapshot.record.name()};
+  if (task.service.is_restriction) return plan_restriction(snapshot, now);
   if (task.is_refusal()) return plan_suspension(snapshot, now);
   Settings settings = task.service.settings;
   if (task.conflicts.empty() && task.service.is_understood()) {
@@ -65,15 +66,13 @@ SubscriberChange plan_answer(SubscriberSnapshot& snapshot, const AnswerTask& tas
 std::vector<AnswerTask> make_tasks(LedgerClient& ledger, const GroupOptions& options,
                                    const std::vector<Answer>& answers) {
   std::optional<std::vector<Pool>> pools;
-  const auto is_pool_address = [&](uint32_t address) {
-    if (!pools) pools = read_pools(ledger);
-    return std::ranges::any_of(*pools,
-                               [&](const Pool& pool) { return PrefixRange(pool.ipv4_prefix).contains(address); });
+  const auto get_pools = [&]() -> const std::vector<Pool>& {
+    return pools ? *pools : pools.emplace(read_pools(ledger));
   };
   std::vector<AnswerTask> tasks;
   for (const Answer& answer : answers) {
     AnswerTask& task = tasks.emplace_back(AnswerTask{&answer});
-    if (task.is_accepted()) task.service = map_attributes(answer.response.attributes, options, is_pool_address);
+    if (task.is_accepted()) task.service = map_attributes(answer.response.attributes, options, get_pools);
   }
   return tasks;
 }

@@ -92,7 +92,8 @@ Packet CoaServer::authenticate_request(const ReceivedDatagram& datagram) const {
   Packet request = codec_.decode_request(datagram.bytes);
   if (request.code != Code::coa_request && request.code != Code::disconnect_request)
     throw std::invalid_argument("the packet is neither a CoA-Request nor a Disconnect-Request");
-  if (!request.has_message_authenticator && options_.requires_message_authenticator.value_or(false))
+  if (!request.has_message_authenticator &&
+      options_.coa_requires_message_authenticator.value_or(options_.requires_message_authenticator.value_or(false)))
     throw std::invalid_argument("the packet has no Message-Authenticator; see require_message_authenticator");
   if (const std::optional<std::string> timestamp = request.find_value("Event-Timestamp")) {
     const WallTime time{std::chrono::seconds(std::stoll(*timestamp))};
@@ -181,12 +182,14 @@ SubscriberChange CoaServer::plan_request(const Packet& request, SubscriberSnapsh
   std::vector<Attribute> attributes = request.attributes;
   std::erase_if(attributes,
                 [](const Attribute& attribute) { return identification_attributes.contains(attribute.name); });
+  // The request has no address, and a Framed-Pool only as a block.
   const Service service = map_attributes(attributes, options_, {});
   if (!service.block_cause.empty()) {
     snapshot.authorization.set_block_cause(service.block_cause);
     // As an answer, the block ends with the next Access-Accept that has none.
-    SubscriberChange change = plan_suspension(snapshot, ledger_.create_stamp().time);
-    change.is_suspended = true;
+    const WallTime now = ledger_.create_stamp().time;
+    SubscriberChange change = service.is_restriction ? plan_restriction(snapshot, now) : plan_suspension(snapshot, now);
+    (service.is_restriction ? change.is_restricted : change.is_suspended) = true;
     return change;
   }
   if (!service.invalid_values.empty()) throw std::invalid_argument(service.invalid_values.front());

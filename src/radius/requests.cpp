@@ -1,6 +1,6 @@
 #include "radius/requests.h"
 
-#include "provisioning/prefix_range.h"
+#include "base/host_prefix.h"
 #include "provisioning/radius_records.h"
 
 namespace stackbond::radius {
@@ -84,10 +84,10 @@ Packet make_accounting_request(const GroupOptions& options, BundleId id, const s
   if (session.has_port_attributes()) add_port_attributes(id, name, request);
   if (session.ipv4_address() != 0)
     add_attribute(request, "Framed-IP-Address", IpAddress::from_ipv4(session.ipv4_address()).to_string());
-  if (session.ipv6_prefix() != 0) {
-    const IpAddress address = SubscriberAddresses{.ipv6_prefix = session.ipv6_prefix()}.get_ipv6_address();
-    add_attribute(request, "Framed-IPv6-Prefix", truncate_prefix({address, 128}, 64).to_string());
-  }
+  if (session.ipv6_prefix() != 0)
+    add_attribute(request, "Framed-IPv6-Prefix", make_ipv6_prefix(session.ipv6_prefix(), 64).to_string());
+  if (const auto length = static_cast<uint8_t>(session.ipv6_prefix_length()); length != 0)
+    add_attribute(request, "Delegated-IPv6-Prefix", make_ipv6_prefix(session.ipv6_prefix(), length).to_string());
   add_class_attributes(session, request);
   if (type == StatusType::start) return request;
   if (type == StatusType::stop) add_attribute(request, "Acct-Terminate-Cause", session.terminate_cause());

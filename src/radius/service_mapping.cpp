@@ -86,14 +86,24 @@ void parse_setting(const Attribute& attribute, Settings& settings) {
 }  // namespace
 
 Service map_attributes(const std::vector<Attribute>& attributes, const GroupOptions& options,
-                       const std::function<bool(uint32_t ipv4_address)>& is_pool_address) {
+                       const std::function<const std::vector<Pool>&()>& get_pools) {
   Service service;
+  const auto add_block = [&](const Attribute& attribute, bool is_restriction) {
+    if (is_restriction || !service.is_restriction) service.block_cause = describe_attribute(attribute);
+    service.is_restriction |= is_restriction;
+  };
+  const auto is_pool_name = [&](const std::string& name) {
+    return std::ranges::any_of(get_pools(), [&](const Pool& pool) { return pool.settings.name == name; });
+  };
   for (const Attribute& attribute : attributes) {
     const AttributeDefinition* const definition = find_definition(attribute.name);
-    if (matches_any_pattern(attribute, options.block_attributes)) {
-      service.block_cause = describe_attribute(attribute);
+    const bool is_restriction = matches_any_pattern(attribute, options.restrict_on);
+    if (is_restriction || matches_any_pattern(attribute, options.block_attributes)) {
+      add_block(attribute, is_restriction);
     } else if (matches_any_pattern(attribute, options.ignored_attributes)) {
       continue;
+    } else if (attribute.name == "Framed-Pool" && is_pool_name(attribute.value)) {
+      service.settings.set_pool(attribute.value);
     } else if (setting_parsers.contains(attribute.name)) {
       try {
         parse_setting(attribute, service.settings);
@@ -106,8 +116,12 @@ Service map_attributes(const std::vector<Attribute>& attributes, const GroupOpti
   }
   const uint32_t address = service.settings.ipv4_address();
   const auto has_address = [&](const IpPrefix& prefix) { return PrefixRange(prefix).contains(address); };
-  if (address != 0 && std::ranges::any_of(options.block_prefixes, has_address) && !is_pool_address(address))
-    service.block_cause = describe_attribute({"Framed-IP-Address", IpAddress::from_ipv4(address).to_string()});
+  const bool is_restricted_address = std::ranges::any_of(options.restrict_addresses, has_address);
+  if (address != 0 && (is_restricted_address || std::ranges::any_of(options.block_prefixes, has_address)) &&
+      std::ranges::none_of(get_pools(), has_address, &Pool::ipv4_prefix)) {
+    add_block({"Framed-IP-Address", IpAddress::from_ipv4(address).to_string()}, is_restricted_address);
+  }
+  if (address != 0) service.settings.clear_pool();
   // A database may return the same routes in another order.
   std::sort(service.settings.mutable_routed_prefixes()->begin(), service.settings.mutable_routed_prefixes()->end());
   return service;
@@ -115,6 +129,7 @@ Service map_attributes(const std::vector<Attribute>& attributes, const GroupOpti
 
 bool is_mapped(const Attribute& attribute, const GroupOptions& options) {
   return setting_parsers.contains(attribute.name) || matches_any_pattern(attribute, options.block_attributes) ||
+         matches_any_pattern(attribute, options.restrict_on) ||
          matches_any_pattern(attribute, options.ignored_attributes);
 }
 

@@ -14,6 +14,8 @@ void overlay_change(const SubscriberChange& overlay, SubscriberChange& change) {
   if (overlay.down_rate_kbps) change.down_rate_kbps = overlay.down_rate_kbps;
   if (overlay.up_rate_kbps) change.up_rate_kbps = overlay.up_rate_kbps;
   if (overlay.is_suspended) change.is_suspended = overlay.is_suspended;
+  if (overlay.is_restricted) change.is_restricted = overlay.is_restricted;
+  if (overlay.pool) change.pool = overlay.pool;
 }
 
 // `change` leads to the lasting settings of `record`. This stores those as the base of `coa`, and adds its settings.
@@ -75,6 +77,8 @@ SubscriberChange make_change(const std::string& name, const Settings& previous, 
   if (settings.has_is_suspended() &&
       (!previous.has_is_suspended() || previous.is_suspended() != settings.is_suspended()))
     change.is_suspended = settings.is_suspended();
+  if (settings.is_restricted() != previous.is_restricted()) change.is_restricted = settings.is_restricted();
+  if (!settings.pool().empty()) change.pool = settings.pool();
   return change;
 }
 
@@ -111,6 +115,14 @@ SubscriberChange plan_suspension(SubscriberSnapshot& snapshot, WallTime now) {
   if (!store_answer(snapshot.state, answer, now)) return plan_expiry(snapshot);
   // No conflict over an address may prevent a suspension, so it changes nothing else.
   return {.name = snapshot.record.name(), .is_suspended = true};
+}
+
+SubscriberChange plan_restriction(SubscriberSnapshot& snapshot, WallTime now) {
+  Settings answer = snapshot.state.answer();
+  SubscriberChange change{.name = snapshot.record.name(), .is_restricted = true};
+  if (answer.is_suspended()) answer.set_is_suspended(change.is_suspended.emplace(false));
+  answer.set_is_restricted(true);
+  return store_answer(snapshot.state, answer, now) ? change : plan_expiry(snapshot);
 }
 
 SubscriberChange plan_acceptance(SubscriberSnapshot& snapshot, Settings answer, const DefaultRates& default_rates,

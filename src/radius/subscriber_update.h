@@ -26,8 +26,8 @@ inline bool is_equal(const google::protobuf::Message& first, const google::proto
 }
 
 // Returns the change that applies `settings`. A rate or routed prefixes that only `previous` has are removed. A
-// subscriber is suspended or resumed only if the two differ in that, so a new rate does not undo an operator's
-// suspension.
+// subscriber is suspended, restricted or freed of either only if the two differ in that, so a new rate does not undo an
+// operator's suspension.
 SubscriberChange make_change(const std::string& name, const Settings& previous, const Settings& settings);
 
 std::vector<SubscriberSnapshot> read_snapshots(LedgerClient& ledger, const std::vector<BundleId>& ids);
@@ -39,6 +39,8 @@ bool has_expired_coa(const ledger::BundleRecord& record, const SubscriberState& 
 SubscriberChange plan_expiry(SubscriberSnapshot& snapshot);
 // For a rejection or a block. The subscriber keeps its other settings.
 SubscriberChange plan_suspension(SubscriberSnapshot& snapshot, WallTime now);
+// For a block that restricts. It ends a suspension by RADIUS.
+SubscriberChange plan_restriction(SubscriberSnapshot& snapshot, WallTime now);
 // `is_coa_newer` means that a CoA has followed the Access-Request, so that it outlasts this answer.
 SubscriberChange plan_acceptance(SubscriberSnapshot& snapshot, Settings answer, const DefaultRates& default_rates,
                                  bool is_coa_newer, WallTime now);

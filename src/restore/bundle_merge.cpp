@@ -91,6 +91,7 @@ void replace_address(const ledger::BundleRecord& source, ledger::BundleRecord& r
   if (record.ipv4_address() != 0)
     record.add_quarantined_bindings(IpAddress::from_ipv4(record.ipv4_address()).to_string());
   copy_setting(source, Setting::address, record);
+  record.set_ipv6_prefix_length(source.ipv6_prefix_length());
   if (source.gateway_id() != 0) record.set_gateway_id(source.gateway_id());
 }
 
@@ -105,10 +106,13 @@ void replace_answer_field(const radius::SubscriberState& source, Setting setting
   if (setting == Setting::address) {
     source_answer.has_ipv4_address() ? answer.set_ipv4_address(source_answer.ipv4_address())
                                      : answer.clear_ipv4_address();
+    answer.set_pool(source_answer.pool());
   } else if (setting == Setting::routed_prefixes) {
     *answer.mutable_routed_prefixes() = source_answer.routed_prefixes();
   } else if (setting == Setting::suspension) {
     answer.set_is_suspended(source_answer.is_suspended());
+  } else if (setting == Setting::restriction) {
+    answer.set_is_restricted(source_answer.is_restricted());
   } else if (setting == Setting::down_rate) {
     source_answer.has_down_rate_kbps() ? answer.set_down_rate_kbps(source_answer.down_rate_kbps())
                                        : answer.clear_down_rate_kbps();

@@ -1,7 +1,7 @@
 #pragma once
 
-// Merges the copies of the group's settings: servers, gateways, drains, pools, profiles, the outage policy and the
-// retention.
+// Merges the copies of the group's settings: servers, gateways, drains, pools, profiles, API tokens, the outage policy
+// and the retention.
 
 #include "restore/copy_set.h"
 

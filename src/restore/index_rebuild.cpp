@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "ledger/shard_layout.h"
 #include "ledger/stamp.h"
 #include "provisioning/coa_override.h"
 #include "provisioning/prefix_range.h"
@@ -125,8 +126,21 @@ void claim_address(MergedBundle& bundle, BindingIndex& index, std::vector<std::s
     return;
   record.clear_ipv4_address();
   record.clear_ipv6_prefix();
+  record.clear_ipv6_prefix_length();
   end_sessions(record);
   stamp_completion(record, Setting::address, Setting::address);
+}
+
+// An owner's claim has only the first /64, and a pool that has replaced the subscriber's may divide its prefix anew.
+void derive_prefix_length(const std::vector<PoolBlock>& blocks, ledger::BundleRecord& record) {
+  if (record.ipv6_prefix() == 0) return;
+  const auto block = std::ranges::find_if(blocks, [&](const PoolBlock& candidate) {
+    return candidate.ipv6_prefix && PrefixRange(*candidate.ipv6_prefix).contains(record.ipv6_prefix());
+  });
+  if (block == blocks.end()) return;
+  const bool is_own =
+      block->get_addresses(record.ipv4_address() - block->ipv4_prefix.address.to_ipv4()) == get_addresses(record);
+  record.set_ipv6_prefix_length(is_own && block->ipv6_length != 64 ? block->ipv6_length : 0);
 }
 
 void claim_prefixes(MergedBundle& bundle, BindingIndex& index, std::vector<std::string>& warnings) {
@@ -156,7 +170,12 @@ void rebuild_indexes(std::span<MergedBundle> bundles, const std::vector<ledger::
   for (MergedBundle* bundle : sort_by_claim(bundles, Setting::routed_prefixes))
     claim_prefixes(*bundle, index, warnings);
   const std::vector<MergedBundle*> sorted_bundles = sort_by_claim(bundles, Setting::address);
-  for (MergedBundle* bundle : sorted_bundles) claim_address(*bundle, index, warnings);
+  std::vector<PoolBlock> blocks;
+  for (const ledger::PoolRecord& pool : pools) std::ranges::move(list_pool_blocks(pool), std::back_inserter(blocks));
+  for (MergedBundle* bundle : sorted_bundles) {
+    claim_address(*bundle, index, warnings);
+    derive_prefix_length(blocks, bundle->record);
+  }
   // The quarantine of a binding that another subscriber uses has ended.
   for (MergedBundle* bundle : sorted_bundles) {
     erase_bindings(*bundle->record.mutable_quarantined_bindings(),

@@ -18,7 +18,11 @@ constexpr Duration join_grace_period = 5 * timing::join_limit;
 RatePlan get_rate_plan(const ledger::BundleRecord& record) { return {record.down_rate_kbps(), record.up_rate_kbps()}; }
 
 SiteAssignment get_assignment(const ledger::BundleRecord& record) {
-  return {record.profile(), list_quota_counts(record)};
+  const auto length = static_cast<uint8_t>(record.ipv6_prefix_length());
+  return {record.profile(),
+          list_quota_counts(record),
+          {length != 0 ? record.ipv6_prefix() : 0, length},
+          record.is_restricted()};
 }
 
 // Returns whether the two records' notices differ only in the epoch and its owner. A notice with quarantined bindings
@@ -53,6 +57,8 @@ void BundleLifecycle::accept_award(ServerId auctioneer_id, const control::Award&
   const bool replaces_member = award.is_stall() || !award.handover().empty();
   state_ = Awarded{auctioneer_id, replaces_member, Bytes(award.handover().begin(), award.handover().end())};
   if (request) waiting_.add_request(*request);
+  // The end of the outage then costs no commit of its own.
+  if (request && proposed.site_log().offline_time() != 0) record_observation({});
   const auto previous_owner_id = static_cast<ServerId>(versioned_.record.owner_id());
   if (previous_owner_id == no_server || replaces_member) return commit_record(std::move(proposed));
   commit_record(std::move(proposed), {{make_member_key(previous_owner_id), award.previous_owner_revision()}});
@@ -240,6 +246,38 @@ void BundleLifecycle::handle_event(const QuotasReported& event) {
   if (merge_quota_counts(event.counts, environment_.create_stamp().time, proposed)) commit_record(std::move(proposed));
 }
 
+void BundleLifecycle::handle_event(const SiteObserved& event) {
+  record_observation(event.observation);
+  schedule_log_commit();
+}
+
+void BundleLifecycle::record_observation(const SiteObservation& observation) {
+  if (!unsaved_log_) unsaved_log_ = std::make_unique<SiteLogUpdate>(SiteLogUpdate{versioned_.record.site_log()});
+  apply_observation(observation, environment_.create_stamp().time, *unsaved_log_);
+}
+
+// A commit in flight may have an earlier log, and its result repeats this.
+void BundleLifecycle::schedule_log_commit() {
+  if (!unsaved_log_ || commit_) return;
+  if (unsaved_log_->log.SerializeAsString() == versioned_.record.site_log().SerializeAsString() &&
+      unsaved_log_->chunk.outages().empty()) {
+    unsaved_log_.reset();
+  } else if (!std::exchange(is_log_commit_scheduled_, true)) {
+    environment_.schedule_log_commit(id_);
+  }
+}
+
+bool BundleLifecycle::try_commit_site_log() {
+  if (unsaved_log_) {
+    ControlContext& context = environment_.context;
+    if (commit_ || !is_in_state<Serving>() || !context.has_quorum() || !log_budget_.try_acquire_token(context.now))
+      return false;
+    commit_record(versioned_.record);
+  }
+  is_log_commit_scheduled_ = false;
+  return true;
+}
+
 void BundleLifecycle::cancel_move() {
   if (const auto* moving = std::get_if<Moving>(&state_)) state_ = Serving{moving->announcement};
   environment_.post_command(id_, MoveBundle{id_, /*is_cancelled=*/true});
@@ -261,6 +299,7 @@ void BundleLifecycle::end_ownership() {
 void BundleLifecycle::commit_record(ledger::BundleRecord record,
                                     std::optional<Transaction::Condition> eviction_condition) {
   record.clear_has_unapplied_change();
+  if (unsaved_log_) *record.mutable_site_log() = unsaved_log_->log;
   Transaction transaction = make_record_transaction(id_, versioned_.revision, record);
   if (eviction_condition && changes_only_owner(versioned_.record, record)) transaction.writes.pop_back();
   transaction.conditions.push_back(environment_.membership.make_condition());
@@ -270,11 +309,13 @@ void BundleLifecycle::commit_record(ledger::BundleRecord record,
   }
   if (const std::vector<std::string> alerts = list_quota_alerts(versioned_.record, record); !alerts.empty())
     transaction.writes.push_back(make_audit_write(record.name(), "data cap", alerts, environment_.create_stamp(), id_));
+  const bool has_chunk = unsaved_log_ && !unsaved_log_->chunk.outages().empty();
+  if (has_chunk) transaction.writes.push_back(make_chunk_write(id_, unsaved_log_->chunk));
   if (eviction_condition) transaction.conditions.push_back(std::move(*eviction_condition));
   // An award holds up a join or an orphan. A later commit delays at most the first packets of a restarted site.
   transaction.is_deferrable = !is_in_state<Awarded>();
   has_uncommitted_session_ = false;
-  commit_ = {++environment_.last_commit_id, std::move(record)};
+  commit_ = {++environment_.last_commit_id, std::move(record), has_chunk};
   environment_.start_commit(id_, commit_->id, std::move(transaction));
 }
 
@@ -284,6 +325,7 @@ void BundleLifecycle::handle_commit_result(const TransactionResult& result) {
   const RatePlan previous_plan = get_rate_plan(record);
   const SiteAssignment previous_assignment = get_assignment(record);
   const bool is_new_session = result.is_applied && !record.has_session();
+  if (result.is_applied && commit_->has_chunk) unsaved_log_->chunk.Clear();
   const ledger::BundleRecord proposed = std::exchange(commit_, std::nullopt).value().proposed;
   versioned_.revision = result.is_applied ? result.revision : result.current[0].revision;
   if (result.is_applied) {
@@ -313,6 +355,7 @@ void BundleLifecycle::handle_commit_result(const TransactionResult& result) {
     environment_.post_command(id_, SetRatePlan{id_, plan});
   if (SiteAssignment assignment = get_assignment(record); !is_new_epoch && assignment != previous_assignment)
     environment_.post_command(id_, SetSiteAssignment{id_, std::move(assignment)});
+  schedule_log_commit();
   serve_waiting_requests();
 }
 

@@ -26,6 +26,8 @@ struct LifecycleEnvironment {
   std::function<void(BundleId, uint64_t commit_id, Transaction)> start_commit;
   // Asks for a call of commit_pending_session() after a delay.
   std::function<void(BundleId)> schedule_session_commit;
+  // Asks for calls of try_commit_site_log() until one returns true.
+  std::function<void(BundleId)> schedule_log_commit;
   // If the peers have the quorum that this server lacks, reports the bundle as stalled and returns true.
   std::function<bool(BundleId, Epoch)> report_lost_quorum;
   // Removes this server from the record of a bundle whose lifecycle ends.
@@ -118,6 +120,8 @@ class BundleLifecycle {
   // Keeps the secrets of the record in memory under the primary group key, so that they outlast the other key.
   void rewrap_session_secrets() { environment_.handshaker.rewrap_session_secrets(id_, versioned_.record); }
   void commit_pending_session();
+  // Returns false if the commit must wait.
+  bool try_commit_site_log();
   void cancel_move();
   // Removes the bundle from the worker, and commits nothing.
   void end_ownership();
@@ -128,11 +132,14 @@ class BundleLifecycle {
   void handle_event(const BundleIdle& event);
   void handle_event(const BundleFlushed& event);
   void handle_event(const QuotasReported& event);
+  void handle_event(const SiteObserved& event);
 
  private:
   struct Commit {
     uint64_t id = 0;
     ledger::BundleRecord proposed;
+    // It writes the chunk of `unsaved_log_`.
+    bool has_chunk = false;
   };
 
   // A site that keeps restarting gets one new session, and so one commit and claim, per interval after a burst.
@@ -146,6 +153,8 @@ class BundleLifecycle {
   void send_announcement(const SiteRequest& request);
   void serve_waiting_requests();
   void schedule_session_commit();
+  void record_observation(const SiteObservation& observation);
+  void schedule_log_commit();
   [[nodiscard]] const Bytes* find_announcement() const;
 
   [[nodiscard]] ledger::BundleRecord make_owned_record(bool is_stall_move) const;
@@ -167,6 +176,11 @@ class BundleLifecycle {
   TimePoint last_join_time_ = distant_past;
   TokenBucket session_budget_{session_interval, max_session_burst};
   WaitingRequests waiting_;
+  // Null while the record has it all. Every commit includes it.
+  std::unique_ptr<SiteLogUpdate> unsaved_log_;
+  bool is_log_commit_scheduled_ = false;
+  // Bounds the commits that a site with failing channels causes.
+  TokenBucket log_budget_{120s, 10};
 };
 
 }  // namespace stackbond

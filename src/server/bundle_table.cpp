@@ -18,6 +18,8 @@ constexpr size_t max_polled_bundle_count = 256;
 // Together these limit a worker to 16 commits of quota counts per second.
 constexpr Duration quota_check_interval = 4s;
 constexpr size_t max_quota_report_count = 64;
+// Keeps the events of one check well below the capacity of the control thread's queue.
+constexpr size_t max_site_report_count = 128;
 // Calls pass the queues at the gateways, so those may be this much longer than the worker's own.
 constexpr int trunk_queue_delay_divisor = 3;
 
@@ -62,6 +64,20 @@ void BundleTable::report_quota_counts(TimePoint now) {
   size_t report_count = 0;
   for (auto slot = slots_.begin(); slot != slots_.end() && report_count < max_quota_report_count; ++slot)
     report_count += slot->bundle && slot->bundle->report_quota_counts(now);
+}
+
+void BundleTable::report_site_changes(TimePoint now) {
+  site_check_time_ = now + SiteObserver::interval;
+  size_t report_count = 0;
+  for (size_t count = 0; count < slots_.size() && report_count < max_site_report_count; ++count) {
+    const Slot& slot = slots_[site_check_index_++ % slots_.size()];
+    report_count += slot.bundle && slot.bundle->report_site_change(now);
+  }
+}
+
+void BundleTable::start_speed_step(BundleId bundle_id, const SpeedStep& step, TimePoint now) {
+  if (OwnedBundle* const bundle = find_bundle(bundle_id)) bundle->start_speed_step(step, now);
+  request_poll(bundle_id);
 }
 
 void BundleTable::install_bundle(const InstallBundle& installation, TimePoint now) {
@@ -181,6 +197,7 @@ TimePoint BundleTable::poll(TimePoint now) {
   if (now >= ingress_check_time_) check_ingress_servers();
   // The worker's status wakes it often enough for this.
   if (now >= quota_check_time_) report_quota_counts(now);
+  if (now >= site_check_time_) report_site_changes(now);
   deadlines_.remove_expired(now, [this](size_t index) { request_poll(static_cast<SlotIndex>(index)); });
   poll_due_bundles(now);
   return std::min({has_due_bundles() ? now : deadlines_.get_lower_bound(), ingress_check_time_, trunks_.poll(now)});

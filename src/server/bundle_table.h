@@ -26,6 +26,7 @@ class BundleTable {
   void schedule_ingress_check(TimePoint now);
   void set_outage_policy(std::optional<OutagePolicy> policy, TimePoint now);
   void set_profiles(const std::shared_ptr<const ProfileTable>& profiles);
+  void start_speed_step(BundleId bundle_id, const SpeedStep& step, TimePoint now);
   void install_bundle(const InstallBundle& installation, TimePoint now);
   void remove_bundle(BundleId bundle_id);
   [[nodiscard]] OwnedBundle* find_bundle(BundleId bundle_id) const;
@@ -79,6 +80,7 @@ class BundleTable {
   void poll_due_bundles(TimePoint now);
   void check_ingress_servers();
   void report_quota_counts(TimePoint now);
+  void report_site_changes(TimePoint now);
   bool handle_message(ByteView message);
 
   void handle_record_batches();
@@ -106,6 +108,9 @@ class BundleTable {
   uint32_t polled_packet_rate_ = 0;
   TimePoint ingress_check_time_ = no_deadline;
   TimePoint quota_check_time_ = distant_past;
+  TimePoint site_check_time_ = distant_past;
+  // The slot at which report_site_changes() continues.
+  size_t site_check_index_ = 0;
 };
 
 }  // namespace stackbond

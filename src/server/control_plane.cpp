@@ -329,6 +329,7 @@ class ControlPlane::Impl {
   void handle_event(uint16_t /*worker_index*/, const BundleFenced& event) { ownership_.handle_event(event); }
   void handle_event(uint16_t /*worker_index*/, const BundleIdle& event) { ownership_.handle_event(event); }
   void handle_event(uint16_t /*worker_index*/, const QuotasReported& event) { ownership_.handle_event(event); }
+  void handle_event(uint16_t /*worker_index*/, const SiteObserved& event) { ownership_.handle_event(event); }
   void handle_event(uint16_t /*worker_index*/, BundlesQueried event) { queries_.handle_event(std::move(event)); }
 
   void handle_event(uint16_t /*worker_index*/, BundleFlushed event) {

@@ -4,6 +4,7 @@
 #include "base/timing.h"
 #include "ledger/account_record.h"
 #include "server/bundle_description.h"
+#include "server/restriction.h"
 #include "server/unwritten_terms.h"
 #include "wire/handshake.h"
 
@@ -33,6 +34,7 @@ OwnedBundle::OwnedBundle(const InstallBundle& installation, const OwnedBundle* p
       trunk_(trunk),
       id_(installation.bundle_id),
       term_{.epoch = installation.epoch},
+      is_restricted_(installation.assignment.is_restricted),
       upstream_policer_(environment.options.link.gap_timeout + timing::resume_limit),
       installation_(installation) {
   if (predecessor != nullptr) {
@@ -77,6 +79,7 @@ void OwnedBundle::announce_policies(TimePoint now) {
 }
 
 void OwnedBundle::set_assignment(SiteAssignment assignment) {
+  is_restricted_ = assignment.is_restricted;
   site_.set_assignment(std::move(assignment));
   send_site_settings();
 }
@@ -86,6 +89,38 @@ bool OwnedBundle::report_quota_counts(TimePoint now) {
   if (counts.empty()) return false;
   environment_.post_event(QuotasReported{get_id(), get_epoch(), std::move(counts)});
   return true;
+}
+
+bool OwnedBundle::report_site_change(TimePoint now) {
+  if (!link_) return false;
+  auto observation =
+      site_.observe_site(*link_, std::min(SiteObserver::min_silence, environment_.options.idle_timeout), now);
+  if (observation) environment_.post_event(SiteObserved{get_id(), get_epoch(), *std::move(observation)});
+  return observation.has_value();
+}
+
+void OwnedBundle::start_speed_step(const SpeedStep& step, TimePoint now) {
+  if (!link_ || step.channel >= max_channel_count || !channels_[step.channel]) return;
+  site_.start_speed_step(step, now);
+  has_speed_step_ = true;
+  send_site_settings();
+}
+
+TimePoint OwnedBundle::poll_speed_step(TimePoint now) {
+  const TimePoint deadline = site_.poll_speed_step(*link_, make_term_header(), *this, now);
+  has_speed_step_ = deadline != no_deadline;
+  return deadline;
+}
+
+inline bool OwnedBundle::is_blocked(ByteView packet, bool is_upstream) const {
+  return is_restricted_ && !has_remote_address_in(environment_.options.restricted_prefixes, packet, is_upstream);
+}
+
+ChannelHeader OwnedBundle::make_term_header() const {
+  return {.owner = environment_.options.server_id,
+          .bundle_id = get_id(),
+          .epoch = get_epoch(),
+          .claim_tag = static_cast<uint8_t>(term_.claim_index)};
 }
 
 void OwnedBundle::send_claim() {
@@ -198,7 +233,10 @@ void OwnedBundle::handle_record(const trunk::DownstreamPacket& record, TimePoint
   ++counts.received_count;
   environment_.overload.count_downstream_packet(get_id(), record.packet.size());
   if (counts.regained_count < counts.returned_count) ++counts.regained_count;
-  link_->enqueue_packet(record.packet, returned_enqueue_times_.empty() ? now : take_returned_enqueue_time());
+  const TimePoint enqueue_time = returned_enqueue_times_.empty() ? now : take_returned_enqueue_time();
+  if (is_blocked(record.packet, /*is_upstream=*/false)) [[unlikely]]
+    return link_->add_queue_drops(1);
+  link_->enqueue_packet(record.packet, enqueue_time);
 }
 
 void OwnedBundle::handle_record(const trunk::Skip& record, TimePoint now) {
@@ -238,6 +276,7 @@ std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, cons
   link_time_ = now;
   const ReceiveResult result = link_->handle_datagram(header, datagram, now, is_oversized, queue_delay_ms * 1ms);
   std::optional<ChannelPath>& channel = channels_[header.channel];
+  if (result.drop_reason && site_.try_count_speed_datagram(*link_, datagram, now)) return std::nullopt;
   if (!result.drop_reason) ++datagram_count_;
   if (result.has_new_document) {
     site_.handle_status(*link_, now);
@@ -271,7 +310,9 @@ TimePoint OwnedBundle::poll(TimePoint now) {
   link_time_ = now;
   poll_upstream_throttle(now);
   const TimePoint skip_deadline = poll_uncertain_packets(now);
-  const TimePoint link_deadline = std::min(skip_deadline, link_->poll(now));
+  TimePoint link_deadline = std::min(skip_deadline, link_->poll(now));
+  if (has_speed_step_) [[unlikely]]
+    link_deadline = std::min(link_deadline, poll_speed_step(now));
   return std::min(
       {link_deadline, handover_deadline, poll_checkpoint(now), poll_confirmation(now), poll_idle_timeout(now)});
 }
@@ -338,11 +379,7 @@ TimePoint OwnedBundle::poll_confirmation(TimePoint now) {
   if (forwarded_below_ <= position_->get_position()) return refusal_time_ = no_deadline;
   if (refusal_time_ == no_deadline) refusal_time_ = now + confirmation_timeout;
   if (now < refusal_time_) return refusal_time_;
-  ChannelHeader header{.owner = environment_.options.server_id,
-                       .bundle_id = get_id(),
-                       .epoch = get_epoch(),
-                       .claim_tag = static_cast<uint8_t>(term_.claim_index)};
-  for (; header.channel < channels_.size(); ++header.channel) {
+  for (ChannelHeader header = make_term_header(); header.channel < channels_.size(); ++header.channel) {
     if (!channels_[header.channel]) continue;
     const Bytes refusal = seal_stall_reply(header, {.refusal_reason = RefusalReason::no_gateway}, get_session_secret());
     std::ranges::copy(refusal, append_datagram(header.channel, refusal.size()).begin());
@@ -354,6 +391,7 @@ TimePoint OwnedBundle::poll_idle_timeout(TimePoint now) {
   const TimePoint deadline =
       std::max(link_->get_last_receive_time() + environment_.options.idle_timeout, next_idle_event_time_);
   if (now < deadline) return deadline;
+  report_site_change(now);
   environment_.post_event(BundleIdle{get_id(), get_epoch()});
   return next_idle_event_time_ = now + idle_event_interval;
 }
@@ -413,6 +451,8 @@ MutableByteView OwnedBundle::append_datagram(ChannelIndex channel, size_t size) 
 void OwnedBundle::deliver_packet(SequenceNumber sequence, ByteView packet) {
   environment_.overload.count_upstream_packet(get_id(), packet.size());
   upstream_throttle_.count_packet(packet.size());
+  if (is_blocked(packet, /*is_upstream=*/true)) [[unlikely]]
+    return skip_packets({sequence, sequence + 1}, LossReason::ignored);
   if (!upstream_policer_.try_admit_packet(sequence, packet.size(), link_time_))
     return skip_packets({sequence, sequence + 1}, LossReason::rate_plan);
   record_forwarded(sequence + 1);

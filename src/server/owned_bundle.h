@@ -67,6 +67,8 @@ class OwnedBundle final : private LinkListener {
   // Each returns whether it has sent or posted anything.
   bool send_site_settings() { return link_ && site_.send_settings(*link_, environment_.profiles.get()); }
   bool report_quota_counts(TimePoint now);
+  bool report_site_change(TimePoint now);
+  void start_speed_step(const SpeedStep& step, TimePoint now);
 
   // Counts the upstream packets that wait in reassembly, unless the site sends them again in `next_session_id`.
   void end_session(SessionId next_session_id);
@@ -150,6 +152,9 @@ class OwnedBundle final : private LinkListener {
   TimePoint poll_checkpoint(TimePoint now);
   TimePoint poll_confirmation(TimePoint now);
   TimePoint poll_idle_timeout(TimePoint now);
+  TimePoint poll_speed_step(TimePoint now);
+  [[nodiscard]] bool is_blocked(ByteView packet, bool is_upstream) const;
+  [[nodiscard]] ChannelHeader make_term_header() const;
   void release_slot(ChannelIndex channel);
   [[nodiscard]] bool has_unreported_counts() const;
   void inherit_position(const OwnedBundle& predecessor);
@@ -179,6 +184,9 @@ class OwnedBundle final : private LinkListener {
   Term term_;
   HandoverState handover_state_ = HandoverState::none;
   bool is_moving_ = false;
+  // These two spare the packet path a read of `site_`.
+  bool is_restricted_ = false;
+  bool has_speed_step_ = false;
   // When the packets that a handover returned to the gateway were first queued, in reverse order. If this owner
   // continues, they arrive before any other packet and keep their age, so that the limit on the queue delay holds.
   std::vector<TimePoint> returned_enqueue_times_;

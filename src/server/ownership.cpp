@@ -9,6 +9,10 @@ namespace {
 
 // Most sites confirm a pending session within this time, and then cost one commit instead of two.
 constexpr Duration pending_session_commit_delay = timing::join_limit / 5;
+// When a carrier fails, 24 servers then add at most 600 commits per second, a small part of what the ledger takes.
+constexpr Duration log_commit_interval = 200ms;
+constexpr size_t max_log_commit_count = 5;
+constexpr size_t max_log_attempt_count = 256;
 
 }  // namespace
 
@@ -25,6 +29,7 @@ Ownership::Ownership(ControlContext& context, Membership& membership, Messenger&
                        [this, &context](BundleId bundle_id) {
                          session_commit_times_.emplace_back(context.now + pending_session_commit_delay, bundle_id);
                        },
+                   .schedule_log_commit = [this](BundleId bundle_id) { log_commit_ids_.push_back(bundle_id); },
                    .report_lost_quorum = std::move(report_lost_quorum),
                    .release_record = std::bind_front(&Ownership::release_record, this),
                    .create_stamp = std::move(create_stamp)} {}
@@ -113,12 +118,25 @@ TimePoint Ownership::poll() {
     keyring_version_ = version;
     for (auto& [bundle_id, bundle] : bundles_) bundle.rewrap_session_secrets();
   }
+  const TimePoint log_deadline = commit_site_logs();
   for (; !session_commit_times_.empty(); session_commit_times_.pop_front()) {
     const auto [commit_time, bundle_id] = session_commit_times_.front();
-    if (environment_.context.now < commit_time) return commit_time;
+    if (environment_.context.now < commit_time) return std::min(commit_time, log_deadline);
     update_bundle(bundle_id, &BundleLifecycle::commit_pending_session);
   }
-  return no_deadline;
+  return log_deadline;
+}
+
+TimePoint Ownership::commit_site_logs() {
+  if (log_commit_ids_.empty()) return no_deadline;
+  if (environment_.context.now < next_log_commit_time_) return next_log_commit_time_;
+  const uint64_t last_commit_id = environment_.last_commit_id + max_log_commit_count;
+  for (size_t count = std::min(log_commit_ids_.size(), max_log_attempt_count);
+       count > 0 && environment_.last_commit_id < last_commit_id; --count, log_commit_ids_.pop_front()) {
+    const auto entry = bundles_.find(log_commit_ids_.front());
+    if (entry != bundles_.end() && !entry->second.try_commit_site_log()) log_commit_ids_.push_back(entry->first);
+  }
+  return next_log_commit_time_ = environment_.context.now + log_commit_interval;
 }
 
 void Ownership::start_commit(BundleId bundle_id, uint64_t commit_id, Transaction transaction) {

@@ -42,7 +42,8 @@ class Ownership {
   void drop_all_bundles();
   // Resigns if the ledger names this server as the owner of a bundle that it does not have.
   void repair_record(BundleId bundle_id);
-  // Commits the pending sessions whose confirmation is late, and follows a change of the group keys.
+  // Commits the sites' logs and the pending sessions whose confirmation is late, and follows a change of the group
+  // keys.
   TimePoint poll();
 
  private:
@@ -52,6 +53,7 @@ class Ownership {
   bool accept_award(ServerId auctioneer_id, const control::Award& award, const control::Bid& bid,
                     const std::optional<SiteRequest>& request);
   void start_commit(BundleId bundle_id, uint64_t commit_id, Transaction transaction);
+  TimePoint commit_site_logs();
   // Calls `update` if the bundle exists, and removes the bundle if its lifecycle has ended.
   void update_bundle(BundleId bundle_id, const std::function<void(BundleLifecycle&)>& update);
 
@@ -63,6 +65,9 @@ class Ownership {
   // When each pending session is committed unless it has been confirmed, in ascending order.
   std::deque<std::pair<TimePoint, BundleId>> session_commit_times_;
   uint64_t keyring_version_ = 0;
+  // The bundles that wait for try_commit_site_log().
+  std::deque<BundleId> log_commit_ids_;
+  TimePoint next_log_commit_time_ = distant_past;
 };
 
 }  // namespace stackbond

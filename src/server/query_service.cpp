@@ -54,8 +54,9 @@ bool QueryService::handle_request(StreamId stream_id, const SecureStream& stream
   if (request.history_bundle_id() != 0) {
     context_.epoch_log.describe_changes(BundleId{request.history_bundle_id()}, context_.now, query.response);
   }
+  const auto step = decode_from_bytes<SpeedStep>(view_bytes(request.speed_step()));
   for (auto& [worker_index, ids] : ids_by_worker)
-    post_command_(worker_index, QueryBundles{stream_id, std::move(ids), request.describes_only_sites()});
+    post_command_(worker_index, QueryBundles{stream_id, std::move(ids), request.describes_only_sites(), step});
   respond_if_complete(stream_id);
   return true;
 }

@@ -34,6 +34,9 @@ struct ServerOptions {
   // Send frequent flows as Ethernet frames, past the kernel's IP stack.
   bool is_packet_socket_enabled = true;
 
+  // A restricted subscriber exchanges packets only with these.
+  std::vector<IpPrefix> restricted_prefixes;
+
   uint16_t worker_count = 1;
   SeedBid seed_bid;
   uint32_t max_bundles = 4096;

@@ -121,6 +121,7 @@ class Worker::Impl {
   void handle_command(const QueryBundles& command, TimePoint now) {
     BundlesQueried event{command.stream_id};
     for (const BundleId bundle_id : command.bundle_ids) {
+      if (command.speed_step) bundles_.start_speed_step(bundle_id, *command.speed_step, now);
       if (const OwnedBundle* bundle = bundles_.find_bundle(bundle_id))
         event.bundles.push_back(command.describes_only_sites ? bundle->describe_site(now) : bundle->describe(now));
     }

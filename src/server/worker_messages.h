@@ -14,6 +14,7 @@
 #include "base/thread_load.h"
 #include "crypto/keys.h"
 #include "ledger/profile_table.h"
+#include "ledger/site_log.h"
 #include "server/loss_attribution.h"
 #include "wire/management.pb.h"
 #include "wire/outage_policy.h"
@@ -53,10 +54,12 @@ struct RatePlan {
   friend bool operator==(const RatePlan&, const RatePlan&) = default;
 };
 
-// What a bundle's record has for the SiteSettings.
+// What a bundle's record has for its ManagedSite.
 struct SiteAssignment {
   std::string profile_name;
   std::vector<QuotaCount> saved_counts;
+  DelegatedPrefix delegated_prefix;
+  bool is_restricted = false;
 
   friend bool operator==(const SiteAssignment&, const SiteAssignment&) = default;
 };
@@ -114,6 +117,7 @@ struct QueryBundles {
   StreamId stream_id{};
   std::vector<BundleId> bundle_ids;
   bool describes_only_sites = false;
+  std::optional<SpeedStep> speed_step;
 };
 
 using WorkerCommand = std::variant<UpdateRoutes, InstallBundle, SetRatePlan, SetSiteAssignment, RemoveBundle,
@@ -193,12 +197,19 @@ struct QuotasReported {
   std::vector<QuotaCount> counts;
 };
 
+// The site or one of its channels has changed its state, or this owner has heard it for the first time.
+struct SiteObserved {
+  BundleId bundle_id{};
+  Epoch epoch{};
+  SiteObservation observation;
+};
+
 struct BundlesQueried {
   StreamId stream_id{};
   std::vector<management::OwnedBundle> bundles;
 };
 
 using WorkerEvent = std::variant<WorkerStatus, SiteRequestReceived, BundleClaimed, BundleFenced, BundleIdle,
-                                 BundleFlushed, ChannelMoved, QuotasReported, BundlesQueried>;
+                                 BundleFlushed, ChannelMoved, QuotasReported, SiteObserved, BundlesQueried>;
 
 }  // namespace stackbond

@@ -15,8 +15,8 @@ namespace stackbond {
 //   unconfirmed    The packet may have been delivered; a site lost power or a gateway failed.
 //   source_address The packet did not have the subscriber's source address. Not part of the loss counter.
 //   rate_plan      The upstream packet exceeded the subscriber's rate plan.
-//   ignored        No traffic for the core, and in no counter: a packet for the site's own link, or more skipped
-//                  sequence numbers than a site can have used.
+//   ignored        No traffic for the core, and in no counter: a packet for the site's own link, one that a
+//                  restriction forbids, or more skipped sequence numbers than a site can have used.
 STACKBOND_NAMED_ENUM(LossReason, passed, gap_timeout, owner_failure, no_owner, core_port, unconfirmed, source_address,
                      rate_plan, ignored);
 

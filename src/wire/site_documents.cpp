@@ -8,8 +8,9 @@
 namespace stackbond {
 namespace {
 
-using SettingsRecords = RecordList<SiteProfile, QuotaCount>;
-using StatusRecords = RecordList<AgentUptime, ProfileResult, ChannelDetails, QuotaStatus, Rationing>;
+using SettingsRecords = RecordList<SiteProfile, QuotaCount, DelegatedPrefix, SpeedStep>;
+using StatusRecords =
+    RecordList<AgentUptime, ProfileResult, ChannelDetails, QuotaStatus, Rationing, DelegatedPrefix, SpeedReport>;
 
 constexpr size_t max_kind_size = 16;
 
@@ -33,6 +34,11 @@ struct SettingsReader {
     count.interface = to_printable_utf8(count.interface, max_interface_name_size);
     append_bounded(std::move(count), settings.saved_counts);
   }
+  void operator()(DelegatedPrefix prefix) {
+    if (prefix.length >= min_delegated_length && prefix.length < 64 && prefix.first_subnet << prefix.length == 0)
+      settings.delegated_prefix = prefix;
+  }
+  void operator()(SpeedStep step) { settings.speed_step = step; }
 
   SiteSettings settings;
 };
@@ -40,6 +46,8 @@ struct SettingsReader {
 struct StatusReader {
   void operator()(AgentUptime uptime) { status.uptime = uptime; }
   void operator()(Rationing rationing) { status.rationing = rationing; }
+  void operator()(DelegatedPrefix prefix) { status.delegated_prefix = prefix; }
+  void operator()(SpeedReport report) { status.speed_report = report; }
   void operator()(ProfileResult result) {
     result.error = to_printable_utf8(result.error, max_profile_error_size);
     status.profile = std::move(result);
@@ -67,8 +75,11 @@ ProfileId SiteProfile::compute_id() const {
 
 Bytes encode_document(const SiteSettings& settings) {
   Bytes document;
-  append_document_record<SettingsRecords>(settings.profile, document);
+  if (settings.profile) append_document_record<SettingsRecords>(*settings.profile, document);
   for (const QuotaCount& count : settings.saved_counts) append_document_record<SettingsRecords>(count, document);
+  if (settings.delegated_prefix.length != 0)
+    append_document_record<SettingsRecords>(settings.delegated_prefix, document);
+  if (settings.speed_step) append_document_record<SettingsRecords>(*settings.speed_step, document);
   return document;
 }
 
@@ -79,6 +90,8 @@ Bytes encode_document(const SiteStatus& status) {
   for (const ChannelDetails& details : status.channels) append_document_record<StatusRecords>(details, document);
   for (const QuotaStatus& quota : status.quotas) append_document_record<StatusRecords>(quota, document);
   if (status.rationing != Rationing()) append_document_record<StatusRecords>(status.rationing, document);
+  if (status.delegated_prefix.length != 0) append_document_record<StatusRecords>(status.delegated_prefix, document);
+  if (status.speed_report.step_id != 0) append_document_record<StatusRecords>(status.speed_report, document);
   return document;
 }
 

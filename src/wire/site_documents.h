@@ -17,6 +17,7 @@ inline constexpr size_t max_profile_name_size = 64;
 inline constexpr size_t max_profile_size = 4096;
 inline constexpr size_t max_carrier_size = 32;
 inline constexpr size_t max_profile_error_size = 200;
+inline constexpr uint8_t min_delegated_length = 48;
 
 // Identifies one version of one profile. 0 stands for no profile.
 enum class ProfileId : uint64_t {};
@@ -45,10 +46,46 @@ struct QuotaCount {
   friend bool operator==(const QuotaCount&, const QuotaCount&) = default;
 };
 
+// The subscriber's IPv6 prefix if that is shorter than a /64, or else all 0.
+struct DelegatedPrefix {
+  // See SubscriberAddresses::ipv6_prefix.
+  uint64_t first_subnet = 0;
+  uint8_t length = 0;
+  STACKBOND_FIELDS(first_subnet, length);
+
+  friend bool operator==(const DelegatedPrefix&, const DelegatedPrefix&) = default;
+};
+
+// One end sends datagrams on one channel at a constant rate, and the other measures their arrival. See
+// multilink/speed_run.h.
+struct SpeedStep {
+  // Random, and not 0.
+  uint64_t id = 0;
+  ChannelIndex channel = 0;
+  bool is_upstream = false;
+  uint32_t rate_kbps = 0;
+  uint16_t duration_ms = 0;
+  STACKBOND_FIELDS(id, channel, is_upstream, rate_kbps, duration_ms);
+
+  friend bool operator==(const SpeedStep&, const SpeedStep&) = default;
+};
+
+// The agent has the SpeedStep `step_id`. For a downstream one, it adds the result.
+struct SpeedReport {
+  uint64_t step_id = 0;
+  std::optional<uint32_t> rate_kbps;
+  STACKBOND_FIELDS(step_id, rate_kbps);
+
+  friend bool operator==(const SpeedReport&, const SpeedReport&) = default;
+};
+
 struct SiteSettings {
-  SiteProfile profile;
+  // Nothing leaves the agent's profile as it is.
+  std::optional<SiteProfile> profile;
   // What the ledger has, for a router that has lost its own counts.
   std::vector<QuotaCount> saved_counts;
+  DelegatedPrefix delegated_prefix;
+  std::optional<SpeedStep> speed_step;
 
   friend bool operator==(const SiteSettings&, const SiteSettings&) = default;
 };
@@ -117,6 +154,8 @@ struct SiteStatus {
   std::vector<ChannelDetails> channels;
   std::vector<QuotaStatus> quotas;
   Rationing rationing;
+  DelegatedPrefix delegated_prefix;
+  SpeedReport speed_report;
 
   friend bool operator==(const SiteStatus&, const SiteStatus&) = default;
 };

@@ -60,16 +60,44 @@ TEST_F(SubscriberImport, ReadsASpreadsheetsFileAndItsOwnExport) {
       "b;{0};10.0.0.2;;100;20;yes;",
       {';', {"notes"}});
   const std::string exported = export_text();
-  EXPECT_EQ(
-      exported,
-      fmt::format(
-          "name,id,public_key,next_public_key,address,routed_prefixes,down_mbps,up_mbps,suspended,profile,labels\n"
-          "a,1,'{0},,10.0.0.3,192.0.2.0/28 2001:db8:1::/56,2.5,,no,,\n"
-          "b,2,'{0},,10.0.0.2,,100,20,yes,,\n",
-          key_text));
+  EXPECT_EQ(exported,
+            fmt::format(
+                "name,id,public_key,next_public_key,address,routed_prefixes,down_mbps,up_mbps,suspended,profile,labels,"
+                "restricted\n"
+                "a,1,'{0},,10.0.0.3,192.0.2.0/28 2001:db8:1::/56,2.5,,no,,,no\n"
+                "b,2,'{0},,10.0.0.2,,100,20,yes,,,no\n",
+                key_text));
   const Revision revision = store_.get_revision();
   EXPECT_THAT(import_text(exported), FieldsAre(testing::SizeIs(2), 0, 0, testing::IsEmpty(), testing::IsEmpty()));
   EXPECT_EQ(store_.get_revision(), revision);
+}
+
+TEST_F(SubscriberImport, DetectsTheSeparatorAndTheEncodingAndSkipsTitles) {
+  import_text("name,address,labels\na,10.0.0.7,\"town=\xc3\x85re, north\"\nb,10.0.0.4,\n");
+  const std::string expected = export_text();
+  const std::u16string wide_text =
+      u"\ufeffname\taddress\tlabels\r\na\t10.0.0.7\ttown=\u00c5re, north\r\nb\t10.0.0.4\t\r\n";
+  for (const std::string& text :
+       {std::string("name;address;labels\na;10.0.0.7;town=\xc3\x85re, north\nb;10.0.0.4;\n"),
+        std::string("sep=|\n\"Labels\"|\"Name\"|\"Address\"\ntown=\xc3\x85re, north|a|10.0.0.7\n|b|10.0.0.4"),
+        std::string("Customers, 2027;;\n;;\nname;address;labels\na;10.0.0.7;town=\xc3\x85re, north\nb;10.0.0.4;\n"),
+        std::string(reinterpret_cast<const char*>(wide_text.data()), 2 * wide_text.size())}) {
+    import_text("name,labels\na,\nb,other=1\n");
+    EXPECT_EQ(import_text(text).changed_count, 2);
+    EXPECT_EQ(export_text(), expected);
+  }
+  EXPECT_THAT(get_import_error("Customers\n\nname;address\na;10.0.0\n"), HasSubstr("sites.csv:4: column address"));
+}
+
+TEST_F(SubscriberImport, AddsANameWithoutAKeyOnlyWithAnAddressOrAPool) {
+  add_pool(client_,
+           {.ipv4_prefix = *IpPrefix::parse("203.0.113.0/29"), .shard_count = 1, .settings = {"public", true}});
+  EXPECT_THAT(get_import_error("name,address,down_mbps\na,10.0.0.9,10\nTotal,,10\n"),
+              HasSubstr(":3: no subscriber is named Total, and adding one needs a public key, an address or a pool"));
+  EXPECT_EQ(import_text("name,address,pool\na,10.0.0.9,\nb,,public\n").added_count, 2);
+  EXPECT_THAT(export_text(), AllOf(HasSubstr("a,1,,,10.0.0.9,"), HasSubstr("b,2,,,203.0.113.2,")));
+  import_text("name,public_key\na,{0}\n");
+  EXPECT_THAT(export_text(), HasSubstr("a,1,'" + key_text + ",,10.0.0.9,"));
 }
 
 TEST_F(SubscriberImport, MissingColumnKeepsASettingAndEmptyCellClearsIt) {
@@ -83,10 +111,12 @@ TEST_F(SubscriberImport, MissingColumnKeepsASettingAndEmptyCellClearsIt) {
 TEST_F(SubscriberImport, NamesTheLineAndTheCauseOfBadText) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"", "sites.csv: the file has no header row"},
-      {"name;public_key\n", "sites.csv:1: expected a header row"},
+      {"name:public_key\n", "sites.csv:1: expected a header row"},
+      {"a,10.0.0.9\nname,address\n", "sites.csv:1: expected a header row"},
       {"name,adress\n", "sites.csv:1: unknown column \"adress\""},
       {"name,Name\n", "sites.csv:1: the column name appears twice"},
-      {{"\xff\xfen\0a\0", 6}, "sites.csv:1: the file is not UTF-8"},
+      {{"n\0a\0", 4}, "sites.csv:1: the file is not UTF-8"},
+      {{"\xff\xfen\0a", 5}, "sites.csv: the file is no valid UTF-16"},
       {"name\r\ra\"b\r", "sites.csv:3: a double quote"},
       {"name\n\"a\n", "sites.csv:2: the file ends inside a quoted cell"},
       {"name,public_key\na\n", "sites.csv:2: the row ends before the column \"public_key\""},

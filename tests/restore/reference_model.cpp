@@ -96,6 +96,8 @@ std::string describe_setting(const ledger::BundleRecord& record, Setting setting
       return record.profile();
     case Setting::labels:
       return absl::StrJoin(record.labels(), ";");
+    case Setting::restriction:
+      return record.is_restricted() ? "yes" : "";
   }
   return "";
 }

@@ -111,7 +111,7 @@ TEST_F(ProfilesTest, AssignsProfilesAndLabelsAndFiltersByThem) {
 TEST_F(ProfilesTest, ImportsAndExportsBothColumns) {
   EXPECT_EQ(import_csv("name,profile,labels\nfarm,lte,\"b = 2; a=1,5;\"\nmill,none,\n").changed_count, 1);
   const std::string exported = format_subscriber_csv(list_subscribers(client, {}), ',');
-  EXPECT_THAT(exported, testing::HasSubstr(",no,lte,\"a=1,5;b=2\"\n"));
+  EXPECT_THAT(exported, testing::HasSubstr(",no,lte,\"a=1,5;b=2\",no\n"));
   EXPECT_EQ(import_csv(exported).changed_count, 0);
   EXPECT_EQ(import_csv("name,down_mbps\nfarm,\n").changed_count, 0);
   const std::vector<std::pair<std::string, std::string>> cases{

@@ -6,6 +6,7 @@
 #include "agent/daemon/agent_status.h"
 #include "agent/daemon/delivery_pacer.h"
 #include "agent/daemon/interface_counter_reader.h"
+#include "agent/daemon/lan_delegation.h"
 #include "agent/daemon/persistent_controller.h"
 #include "agent/daemon/policy_routing.h"
 #include "agent/daemon/server_resolver.h"
@@ -45,6 +46,7 @@ class AgentDaemon final : private AgentListener, private SiteHost {
         status_socket_(loop_, config.device, [this] { return format_status(); }) {
     for (ChannelIndex channel = 0; channel < config_.uplinks.size(); ++channel)
       agent_.set_channel_available(channel, false, read_monotonic_clock());
+    controller_.get_controller().set_delegated_prefix(lan_delegation_.get_site_prefix());
     configure_uplinks();
     resolver_.set_working_address_source([this] { return list_working_server_addresses(); });
     loop_.add_reader(site_interface_.get_device().get_descriptor(),
@@ -52,6 +54,7 @@ class AgentDaemon final : private AgentListener, private SiteHost {
     loop_.add_descriptor(interface_monitor_.get_descriptor(), [this] {
       interface_monitor_.discard_notifications();
       site_routing_.restore_configuration();
+      lan_delegation_.request_refresh();
       refresh_uplinks();
     });
     loop_.add_descriptor(reload_signal_.get(), [this] { reload_private_key(); });
@@ -84,7 +87,7 @@ class AgentDaemon final : private AgentListener, private SiteHost {
                                         receiver_,
                                         random_,
                                         resolver_.get_address_lists(),
-                                        std::bind_front(&Agent::handle_datagram, &agent_),
+                                        std::bind_front(&AgentDaemon::handle_datagram, this),
                                         config_.options.bundle_id,
                                         std::bind_front(&Agent::set_channel_transport, &agent_)};
     while (uplinks_.size() < config_.uplinks.size())
@@ -93,6 +96,18 @@ class AgentDaemon final : private AgentListener, private SiteHost {
       uplinks_[index].set_config(index < config_.uplinks.size() ? config_.uplinks[index]
                                                                 : UplinkConfig{.closure = ChannelFailure::disabled});
     }
+  }
+
+  bool handle_datagram(ChannelIndex channel, ByteView datagram, TimePoint now) {
+    return !controller_.get_controller().try_count_speed_datagram(agent_, datagram, now) &&
+           agent_.handle_datagram(channel, datagram, now);
+  }
+
+  // The prefix of an earlier session, or of a refused subscriber, may have become another subscriber's.
+  TimePoint poll_lan_delegation(TimePoint now) {
+    const DelegatedPrefix prefix = controller_.get_controller().get_delegated_prefix();
+    return lan_delegation_.poll(prefix.first_subnet == site_routing_.get_lan_prefix() ? prefix : DelegatedPrefix(),
+                                now);
   }
 
   void settle_upstream_packets() {
@@ -194,6 +209,8 @@ class AgentDaemon final : private AgentListener, private SiteHost {
     clear_ended_refusal();
     TimePoint deadline = std::min({agent_.poll(now), resolver_.poll(now), next_refresh_time_, controller_deadline});
     deadline = std::min({deadline, pacer_.poll(now), site_routing_.poll(agent_.get_owner_contact(), now)});
+    deadline = std::min({deadline, poll_lan_delegation(now),
+                         controller_.get_controller().send_speed_datagrams(agent_, term_header_, *this, now)});
     if (policy_routing_) {
       policy_routing_->set_fallback_enabled(site_routing_.get_lan_route() == LanRoute::uplink);
       deadline = std::min(deadline, policy_routing_->poll(now));
@@ -235,6 +252,7 @@ class AgentDaemon final : private AgentListener, private SiteHost {
   void apply_config(const AgentConfig& /*config*/) override {
     site_interface_.set_routes(config_.routes);
     site_routing_.restore_configuration();
+    lan_delegation_.request_refresh();
     if (policy_routing_) policy_routing_->refresh_tables();
     resolver_.set_uplinks(config_.uplinks);
     configure_uplinks();
@@ -275,6 +293,10 @@ class AgentDaemon final : private AgentListener, private SiteHost {
 
   void handle_term_started(Term term, ServerId owner) override {
     session_status_.owner_id = owner;
+    term_header_ = {.owner = owner,
+                    .bundle_id = config_.options.bundle_id,
+                    .epoch = term.epoch,
+                    .claim_tag = static_cast<uint8_t>(term.claim_index)};
     session_status_.refusal.reset();
     logged_refusal_.reset();
     spdlog::info("server {} owns the bundle in epoch {}", to_underlying(owner), to_underlying(term.epoch));
@@ -320,6 +342,7 @@ class AgentDaemon final : private AgentListener, private SiteHost {
   SystemRandom random_;
   SiteInterface site_interface_;
   SiteRouting site_routing_;
+  LanDelegation lan_delegation_{config_, loop_, read_monotonic_clock()};
   TcpCoalescer coalescer_{std::bind_front(&TunDevice::write_packet, &site_interface_.get_device())};
   std::optional<PolicyRouting> policy_routing_;
   InterfaceMonitor interface_monitor_{InterfaceMonitor::Scope::with_routes};
@@ -341,6 +364,7 @@ class AgentDaemon final : private AgentListener, private SiteHost {
   DeliveryPacer pacer_{pool_, std::bind_front(&TcpCoalescer::add_packet, &coalescer_)};
   Agent agent_;
   SessionStatus session_status_;
+  ChannelHeader term_header_;
   StatusSocket status_socket_;
   FileDescriptor reload_signal_ = open_reload_signal();
 };

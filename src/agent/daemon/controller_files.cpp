@@ -1,8 +1,10 @@
 #include "agent/daemon/controller_files.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
 #include "agent/daemon/agent_config_text.h"
+#include "base/config_settings.h"
 #include "base/utf8.h"
 
 namespace stackbond {
@@ -57,6 +59,38 @@ QuotaRecords parse_quota_records(const ConfigFile& file) {
                            static_cast<uint64_t>(table.get("counter_bytes").to_integer())}};
   }
   return records;
+}
+
+std::string format_delegation_record(const DelegationRecord& record) {
+  std::string text(state_file_heading);
+  if (record.site_prefix.length == 0) return text;
+  text += fmt::format("prefix = '{}'\n",
+                      make_ipv6_prefix(record.site_prefix.first_subnet, record.site_prefix.length).to_string());
+  for (const PrefixLease& lease : record.leases) {
+    text += fmt::format("\n[[leases]]\nclient_id = '{}'\nassociation_id = {}\nprefix = '{}'\nrouter_address = '{}'\n",
+                        absl::Base64Escape(to_byte_string(lease.client_id)), lease.association_id,
+                        lease.prefix.to_string(), lease.router_address.to_string());
+  }
+  return text;
+}
+
+DelegationRecord parse_delegation_record(const ConfigFile& file) {
+  const auto site_prefix = file.get_root().find("prefix");
+  if (!site_prefix) return {};
+  const IpPrefix prefix = read_route_prefix(*site_prefix);
+  if (prefix.length < min_delegated_length || prefix.length >= 64) site_prefix->throw_error("is no delegated prefix");
+  DelegationRecord record{{prefix.address.get_word(0), prefix.length}};
+  const auto leases = file.get_root().find("leases");
+  if (!leases) return record;
+  for (const ConfigValue& table : leases->to_array(0, PrefixDelegator::max_lease_count)) {
+    std::string client_id;
+    if (!absl::Base64Unescape(table.get("client_id").to_string(), &client_id)) table.throw_error("has no client_id");
+    record.leases.push_back({{client_id.begin(), client_id.end()},
+                             table.get("association_id").to_integer<uint32_t>(),
+                             read_route_prefix(table.get("prefix")),
+                             table.get("router_address").to_ip_address()});
+  }
+  return record;
 }
 
 }  // namespace stackbond

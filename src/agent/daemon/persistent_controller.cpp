@@ -1,25 +1,8 @@
 #include "agent/daemon/persistent_controller.h"
 
 #include "agent/daemon/controller_files.h"
-#include "net/files.h"
 
 namespace stackbond {
-namespace {
-
-template <typename Record>
-RecordFile<Record> open_record_file(const std::filesystem::path& path,
-                                    const std::function<Record(const ConfigFile&)>& parse_record,
-                                    const std::function<std::string(const Record&)>& format_record) {
-  Record record;
-  try {
-    if (exists(path)) record = parse_record(ConfigFile(path));
-  } catch (const std::runtime_error& error) {
-    spdlog::error("ignoring a state file, whose values the group sends again: {}", error.what());
-  }
-  return {std::move(record), [=](const Record& value) { write_file_atomically(path, format_record(value)); }};
-}
-
-}  // namespace
 
 PersistentController::PersistentController(const AgentConfig& local_config, TimePoint now)
     : profile_file_(

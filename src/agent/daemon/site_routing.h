@@ -37,6 +37,8 @@ class SiteRouting {
   // Returns the next deadline.
   TimePoint poll(const OwnerContact& contact, TimePoint now);
 
+  // Returns the /64 that the LAN may use, or 0.
+  [[nodiscard]] uint64_t get_lan_prefix() const { return lan_prefix_; }
   [[nodiscard]] LanRoute get_lan_route() const { return lan_route_; }
   [[nodiscard]] const OutageRecord& get_outage_record() const { return timer_.get_record(); }
 

@@ -6,6 +6,7 @@
 
 #include "base/config_file.h"
 #include "base/standard_error.h"
+#include "ctl/cli/api_token_commands.h"
 #include "ctl/cli/gateway_drain.h"
 #include "ctl/cli/group_key_commands.h"
 #include "ctl/cli/history_commands.h"
@@ -13,10 +14,12 @@
 #include "ctl/cli/ledger_commands.h"
 #include "ctl/cli/maintenance_commands.h"
 #include "ctl/cli/outage_policy_commands.h"
+#include "ctl/cli/pool_commands.h"
 #include "ctl/cli/profile_commands.h"
 #include "ctl/cli/radius_commands.h"
 #include "ctl/cli/setup_commands.h"
 #include "ctl/cli/show_commands.h"
+#include "ctl/cli/site_commands.h"
 #include "ctl/cli/subscriber_arguments.h"
 #include "net/network_namespace.h"
 #include "operations/provisioning_commands.h"
@@ -49,13 +52,13 @@ class CommandLine {
     add_secrets_commands(add_group("secrets", "Recover the plan and the keys of a group"));
     add_ledger_commands(add_group("ledger", "Create, inspect, back up and restore the ledger"));
     add_key_commands(add_group("key", "Create and read key files"));
-    add_pool_commands(add_group("pool", "Manage address pools"));
+    const CommandHost host{std::bind_front(&CommandLine::add_command, this),
+                           std::bind_front(&CommandLine::connect_to_group, this), config_path_, prints_json_};
+    add_pool_commands(add_group("pool", "Manage address pools"), host);
     add_subscriber_commands(add_group("subscriber", "Manage subscribers"), command_,
                             std::bind_front(&CommandLine::connect_to_group, this));
     add_server_commands(add_group("server", "Manage the list of servers"));
     add_gateway_commands(add_group("gateway", "Manage gateways"));
-    const CommandHost host{std::bind_front(&CommandLine::add_command, this),
-                           std::bind_front(&CommandLine::connect_to_group, this), config_path_, prints_json_};
     CLI::App& address_group = add_group("address", "Look up addresses");
     add_history_commands(address_group, add_group("history", "Read and prune the record of provisioning changes"),
                          host);
@@ -63,7 +66,10 @@ class CommandLine {
         add_group("outage-policy", "Choose whether sites without service use their uplinks directly"), host);
     add_profile_commands(add_group("profile", "Manage the settings of site routers"), host);
     add_radius_commands(add_group("radius", "Inspect the connection to RADIUS"), host);
-    add_inspection_commands(app_, add_group("show", "Inspect the running group"), host);
+    add_api_token_commands(add_group("api-token", "Manage the tokens of the HTTP API"), host);
+    CLI::App& show_group = add_group("show", "Inspect the running group");
+    add_inspection_commands(app_, show_group, host);
+    add_site_commands(app_, show_group, host);
     add_maintenance_commands();
   }
 
@@ -157,26 +163,6 @@ class CommandLine {
                 [this] { return run_key_rewrap(connect_to_group()); });
   }
 
-  void add_pool_commands(CLI::App& group) {
-    CLI::App* add = add_command(group, "add", "Add an address pool", [this] {
-      const Pool pool = parse_pool(ipv4_prefix_, ipv6_prefix_, GatewayId{gateway_id_}, shard_count_);
-      return run_pool_add(connect_to_group(), pool);
-    });
-    add->add_option("PREFIX", ipv4_prefix_, "IPv4 prefix, such as 100.64.0.0/16")->required();
-    add->add_option("--ipv6", ipv6_prefix_, "IPv6 prefix from which each subscriber gets a /64");
-    add->add_option("--shards", shard_count_,
-                    "Divide the pool among so many shards: a power of two, by default up to 32")
-        ->check(CLI::Range(1U, max_shard_count));
-    add->add_option("--gateway", gateway_id_, "Keep the pool whole, at the gateway with this id while it runs")
-        ->check(CLI::Range(1, 65535))
-        ->excludes("--shards");
-    add_command(group, "remove", "Remove a pool that has no subscriber",
-                [this] { return run_pool_remove(connect_to_group().ledger, ipv4_prefix_); })
-        ->add_option("PREFIX", ipv4_prefix_, "The pool's IPv4 prefix")
-        ->required();
-    add_command(group, "list", "List the pools", [this] { return run_pool_list(connect_to_group().ledger); });
-  }
-
   void add_server_commands(CLI::App& group) {
     const auto command = [this] { return run_server_remove(connect_to_group().ledger, name_); };
     add_command(group, "remove", "Delete the record of a decommissioned server", command)
@@ -234,10 +220,6 @@ class CommandLine {
   RestoreArguments restore_arguments_;
   std::string name_;
   bool is_gateway_stopped_ = false;
-  std::string ipv4_prefix_;
-  std::string ipv6_prefix_;
-  uint16_t gateway_id_ = 0;
-  uint32_t shard_count_ = 0;
   DrainOptions drain_options_;
   bool is_dry_run_ = false;
 };

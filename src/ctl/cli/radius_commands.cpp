@@ -45,12 +45,13 @@ Report run_radius_show(LedgerClient& client, const std::string& name) {
   Report report{{{"answer", nullptr}, {"settings", Json::array()}, {"sessions", Json::array()}}, "answer: none\n"};
   if (state.has_answer()) {
     const std::string& block_cause = authorization.block_cause();
-    const char* answer = !state.answer().is_suspended() ? "accept" : block_cause.empty() ? "reject" : "block";
+    const char* answer = state.answer().is_restricted() ? "restrict" : "accept";
+    if (state.answer().is_suspended()) answer = block_cause.empty() ? "reject" : "block";
     const std::string time = format_wall_time(to_wall_time(state.answer_time()));
     report.json.update({{"answer", answer}, {"answer_time", time}});
     report.json["settings"].push_back(describe_radius_settings("answer", state.answer()));
     report.text = fmt::format("answer: {} since {}\n", answer, time);
-    if (state.answer().is_suspended() && !block_cause.empty()) {
+    if ((state.answer().is_suspended() || state.answer().is_restricted()) && !block_cause.empty()) {
       report.json["block_cause"] = block_cause;
       report.text += fmt::format("blocked by: {}\n", block_cause);
     }

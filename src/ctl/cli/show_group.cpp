@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "ctl/cli/show_commands.h"
+#include "operations/carrier_health.h"
 #include "operations/group_health.h"
 #include "operations/process_list.h"
 #include "operations/zone_risks.h"
@@ -56,6 +57,8 @@ Report run_show_status(Context& context) {
     report.text += fmt::format("placement: {} bundles have their owner and their holder on one host\n", count);
   if (const Json radius = report.json.value("radius", Json()); !radius.is_null() && radius["total"] > 0)
     report.text += fmt::format("radius:    {} of {} ready\n", radius["ready"].dump(), radius["total"].dump());
+  for (const Json& outage : report.json.value("common_outages", Json::array()))
+    report.text += fmt::format("outage:    {}\n", format_outage_summary(outage));
   for (const Json& problem : report.json["problems"]) {
     if (problem["code"] == get_name(ProblemCode::no_site_connected) && report.error.empty()) {
       report.error = problem["message"];

@@ -20,15 +20,6 @@ char parse_separator(const std::string& text) {
       fmt::format(R"(invalid separator {}: expected ",", ";", "|" or "tab")", quote_input(text)));
 }
 
-CLI::Option* add_label_option(CLI::App& command, Labels& labels, const char* description) {
-  const auto store_labels = [&labels](const std::vector<std::string>& texts) {
-    for (const std::string& text : texts) parse_label(text, labels);
-  };
-  return command.add_option_function<std::vector<std::string>>("--label", store_labels, description)
-      ->type_name("KEY=VALUE")
-      ->allow_extra_args(false);
-}
-
 // The parsed arguments. The callbacks of the subcommands share it.
 class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberCommandLine> {
  public:
@@ -37,8 +28,9 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
 
   void add_change_commands() {
     CLI::App& add = add_command("add", "Add subscribers and bind their addresses", [this] {
-      if (path_.empty() && !change_.public_key)
-        throw std::invalid_argument("expected NAME --public-key KEY, or --file FILE");
+      change_.may_lack_key = change_.ipv4_address || change_.pool;
+      if (path_.empty() && !change_.public_key && !change_.may_lack_key)
+        throw std::invalid_argument("expected NAME with --public-key, --address or --pool, or --file FILE");
       const auto changes = path_.empty() ? std::vector{change_} : apply_site_options(read_subscriber_file(path_));
       return run_subscriber_change(connect_to_group_(), changes);
     });
@@ -48,10 +40,12 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
     add_setting_options(add, name);
 
     CLI::App& set =
-        add_change_command("set", "Change a subscriber's address, routed prefixes, rate plan, profile or labels");
+        add_change_command("set", "Change a subscriber's address, pool, routed prefixes, rate plan, profile or labels");
     add_setting_options(set, set.get_option("NAME"));
-    add_change_command("suspend", "Close a subscriber's bundle and refuse its joins", true);
-    add_change_command("resume", "End a suspension", false);
+    add_change_command("suspend", "Close a subscriber's bundle and refuse its joins", {.is_suspended = true});
+    add_change_command("resume", "End a suspension", {.is_suspended = false});
+    add_change_command("restrict", "Let a subscriber reach only the restricted_prefixes", {.is_restricted = true});
+    add_change_command("unrestrict", "End a restriction", {.is_restricted = false});
 
     CLI::App& rotate = add_change_command("rotate-key", "Accept a new key; the site's first use retires the old one");
     add_parsed_option(rotate, "--public-key", change_.next_public_key, parse_public_key, "The new public key")
@@ -73,10 +67,10 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
         ->allow_extra_args(false);
     add_separator_option(import_command);
     add_separator_option(add_command("export", "Print the subscribers as CSV",
-                                     [this] { return run_subscriber_export(get_ledger(), csv_options_.separator); }));
+                                     [this] { return run_subscriber_export(get_ledger(), get_separator()); }));
     CLI::App& usage = add_command("usage", "Print each subscriber's byte and packet totals as CSV", [this] {
-      if (lists_channels_) return run_channel_usage(connect_to_group_(), csv_options_.separator);
-      return run_subscriber_usage(connect_to_group_(), period_, csv_options_.separator);
+      if (lists_channels_) return run_channel_usage(connect_to_group_(), get_separator());
+      return run_subscriber_usage(connect_to_group_(), period_, get_separator());
     });
     add_separator_option(usage);
     usage.add_option_function<std::string>(
@@ -135,9 +129,10 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
     });
   }
 
-  CLI::App& add_change_command(const char* name, const char* description, std::optional<bool> is_suspended = {}) {
-    CLI::App& command = add_command(name, description, [this, is_suspended] {
-      change_.is_suspended = is_suspended;
+  CLI::App& add_change_command(const char* name, const char* description, const SubscriberChange& state = {}) {
+    CLI::App& command = add_command(name, description, [this, state] {
+      change_.is_suspended = state.is_suspended;
+      change_.is_restricted = state.is_restricted;
       return run_subscriber_change(connect_to_group_(), {change_});
     });
     add_name(command);
@@ -168,6 +163,7 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
   }
 
   void add_site_options(CLI::App& command) {
+    command.add_option("--pool", change_.pool, "The name of the pool that has the address");
     add_parsed_option(command, "--profile", change_.profile, parse_profile_name, "The router's profile, or none");
     add_label_option(command, change_.labels, "Set a label, or remove it with an empty value; repeatable");
   }
@@ -175,6 +171,7 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
   // Gives the changes of a file the settings of add_site_options().
   [[nodiscard]] std::vector<SubscriberChange> apply_site_options(std::vector<SubscriberChange> changes) const {
     for (SubscriberChange& change : changes) {
+      change.pool = change_.pool;
       change.profile = change_.profile;
       change.labels = change_.labels;
     }
@@ -183,7 +180,7 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
 
   void add_separator_option(CLI::App& command) {
     add_parsed_option(command, "--separator", csv_options_.separator, parse_separator,
-                      R"("," (default), ";", "|" or tab)");
+                      R"(",", ";", "|" or tab; by default that of the header row, or ",")");
   }
 
   Report print_agent_config() {
@@ -218,6 +215,7 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
     agent_.group_public_key = *group_public_key;
   }
 
+  [[nodiscard]] char get_separator() const { return csv_options_.separator.value_or(','); }
   LedgerClient& get_ledger() { return connect_to_group_().ledger; }
 
   CLI::App& group_;
@@ -237,6 +235,15 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
 };
 
 }  // namespace
+
+CLI::Option* add_label_option(CLI::App& command, Labels& labels, const char* description) {
+  const auto store_labels = [&labels](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) parse_label(text, labels);
+  };
+  return command.add_option_function<std::vector<std::string>>("--label", store_labels, description)
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+}
 
 void add_page_options(CLI::App& command, SubscriberPage& page) {
   command.add_option("--limit", page.max_count, "List at most so many")->check(CLI::Range(1, INT32_MAX));

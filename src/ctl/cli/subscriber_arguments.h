@@ -16,4 +16,6 @@ void add_page_options(CLI::App& command, SubscriberPage& page);
 void add_subscriber_commands(CLI::App& group, std::function<Report()>& command,
                              std::function<Context&()> connect_to_group);
 
+CLI::Option* add_label_option(CLI::App& command, Labels& labels, const char* description);
+
 }  // namespace stackbond::ctl

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
+#include "ledger/keys.h"
 #include "provisioning/prefix_range.h"
 
 namespace stackbond::ctl {
@@ -17,10 +18,7 @@ enum class MatchKind { exact, partial, none };
 auto list_bound_prefixes(const ledger::BundleRecord& record) {
   boost::container::small_vector<IpPrefix, 4> prefixes;
   if (record.ipv4_address() != 0) prefixes.push_back({IpAddress::from_ipv4(record.ipv4_address()), 32});
-  if (record.ipv6_prefix() != 0) {
-    prefixes.push_back({.length = 64});
-    boost::endian::store_big_u64(prefixes.back().address.bytes.data(), record.ipv6_prefix());
-  }
+  if (record.ipv6_prefix() != 0) prefixes.push_back(get_ipv6_prefix(record));
   for (const std::string& text : record.routed_prefixes()) {
     if (const auto prefix = IpPrefix::parse(text)) prefixes.push_back(*prefix);
   }

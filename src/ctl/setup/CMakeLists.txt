@@ -1,1 +1,1 @@
-stackbond_add_library(ctl_setup . stackbond_ctl stackbond_operations stackbond_restore)
+stackbond_add_library(ctl_setup . stackbond_ctl stackbond_operations stackbond_restore stackbond_server)

@@ -72,6 +72,10 @@ key_file = "host.key"
                      fmt::join(endpoints, "\", \""));
 }
 
+std::string format_optional_prefixes(const char* key, const std::vector<IpPrefix>& prefixes) {
+  return prefixes.empty() ? "" : fmt::format("{} = {}\n", key, format_string_array(prefixes, &IpPrefix::to_string));
+}
+
 std::string format_announcement(const GroupPlan& plan, const char* device) {
   if (!plan.bgp) return "";
   return fmt::format("announce_device = \"{}\"\nbird = {{ socket = \"/run/bird/bird.ctl\", bfd_interval_ms = {} }}\n",
@@ -97,8 +101,9 @@ tunnel_address = "{}"
 {})",
                      host.id, host.name, format_string_array(host.published_addresses, add_port),
                      format_address(host, control_port), format_address(host, tunnel_port),
-                     format_announcement(plan, "sbserver0"), plan.server_settings,
-                     format_monitoring_table(host, server_monitoring_port));
+                     format_announcement(plan, "sbserver0") +
+                         format_optional_prefixes("restricted_prefixes", plan.restricted_prefixes),
+                     plan.server_settings, format_monitoring_table(host, server_monitoring_port));
 }
 
 std::string format_ipv6_links(const HostPlan& host) {
@@ -134,10 +139,6 @@ std::string format_max_subscribers(const GroupPlan& plan) {
 }
 
 std::string format_gateway_config(const GroupPlan& plan, const HostPlan& host) {
-  const std::string private_prefixes =
-      plan.private_prefixes.empty()
-          ? ""
-          : fmt::format("private_prefixes = {}\n", format_string_array(plan.private_prefixes, &IpPrefix::to_string));
   return fmt::format(R"(id = {}
 name = "{}{}"
 host = "{}"
@@ -148,8 +149,9 @@ trunk_address = "{}"
 {}
 {})",
                      host.id, host.name, host.is_server ? "-gateway" : "", host.name, format_address(host, trunk_port),
-                     private_prefixes, format_announcement(plan, "sbgateway0"), format_max_subscribers(plan),
-                     plan.gateway_settings, format_core_port(plan, host) + format_ipv6_links(host),
+                     format_optional_prefixes("private_prefixes", plan.private_prefixes),
+                     format_announcement(plan, "sbgateway0"), format_max_subscribers(plan), plan.gateway_settings,
+                     format_core_port(plan, host) + format_ipv6_links(host),
                      format_monitoring_table(host, gateway_monitoring_port));
 }
 

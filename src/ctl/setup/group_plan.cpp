@@ -8,6 +8,7 @@
 
 #include "net/config_values.h"
 #include "provisioning/prefix_range.h"
+#include "server/restriction.h"
 
 namespace stackbond {
 namespace {
@@ -300,6 +301,7 @@ GroupPlan read_group_plan(const ConfigFile& file) {
   plan.subscriber_prefixes = read_prefixes(root.get("subscriber_prefixes"), 1, max_prefix_count, {});
   if (const auto value = root.find("private_prefixes"))
     plan.private_prefixes = read_prefixes(*value, 0, max_private_prefix_count, plan.subscriber_prefixes);
+  if (const auto value = root.find("restricted_prefixes")) plan.restricted_prefixes = read_restricted_prefixes(*value);
   if (const auto table = root.find("bgp")) plan.bgp = read_bgp(*table, plan);
   if (const auto value = root.find("geneve_device")) {
     if (!plan.bgp || plan.bgp->routers.size() > 1)

@@ -84,6 +84,8 @@ struct GroupPlan {
   std::vector<IpPrefix> subscriber_prefixes;
   // No subscriber may reach them. Unless empty, they cover every host and every router.
   std::vector<IpPrefix> private_prefixes;
+  // All that a restricted subscriber may reach.
+  std::vector<IpPrefix> restricted_prefixes;
   std::optional<BgpPlan> bgp;
   // The gateways' interface toward the router, if the core port is Geneve.
   std::optional<std::string> geneve_device;

@@ -9,7 +9,10 @@ namespace stackbond {
 
 FencedBundle& EpochFence::apply_addresses(BundleId bundle_id, const ledger::BundleRecord& record) {
   FencedBundle& bundle = get_or_create_bundle(bundle_id, Epoch{record.epoch()}, get_addresses(record));
-  set_routed_prefixes(bundle, absl::StrJoin(record.routed_prefixes(), " "));
+  std::string prefixes = absl::StrJoin(record.routed_prefixes(), " ");
+  // The first /64 of a delegated prefix is among the addresses too.
+  if (record.ipv6_prefix_length() != 0) prefixes += (prefixes.empty() ? "" : " ") + get_ipv6_prefix(record).to_string();
+  set_routed_prefixes(bundle, std::move(prefixes));
   return bundle;
 }
 

@@ -19,6 +19,7 @@ IpAddress make_ipv6_probe_address(const IpPrefix& prefix, uint8_t subnet_offset,
 std::vector<ProbeAddresses> list_probe_addresses(const std::vector<PoolBlock>& blocks, bool is_ipv4) {
   std::vector<ProbeAddresses> addresses;
   for (const PoolBlock& block : blocks) {
+    if (!block.has_probe_addresses) continue;
     if (is_ipv4) {
       const IpAddress first = block.get_holder_probe_address();
       addresses.push_back({IpAddress::from_ipv4(first.to_ipv4() + 1), first, block.get_standby_probe_address(),

@@ -94,7 +94,7 @@ bool NoticeReader::needs_host_route(uint32_t ipv4_address) const {
 void NoticeReader::update_routes(BundleId bundle_id, const ledger::BundleRecord& record) {
   const bool has_routes = !record.routed_prefixes().empty() || needs_host_route(record.ipv4_address());
   if (!has_routes && !routes_.contains(bundle_id)) return;
-  SubscriberRoutes routes{get_addresses(record)};
+  SubscriberRoutes routes{get_addresses(record), get_ipv6_prefix(record)};
   for (const std::string& text : record.routed_prefixes()) {
     if (const auto prefix = IpPrefix::parse(text)) routes.routed_prefixes.push_back(*prefix);
   }
@@ -139,9 +139,7 @@ void NoticeReader::append_subscriber_routes(bool is_preferred, std::vector<IpPre
     // A notice can arrive before the record of its pool.
     if (!needs_host_route(routes.addresses.ipv4_address)) continue;
     prefixes.push_back({IpAddress::from_ipv4(routes.addresses.ipv4_address), 32});
-    if (routes.addresses.ipv6_prefix == 0) continue;
-    IpPrefix& ipv6_prefix = prefixes.emplace_back(IpPrefix{.length = 64});
-    boost::endian::store_big_u64(ipv6_prefix.address.bytes.data(), routes.addresses.ipv6_prefix);
+    if (routes.addresses.ipv6_prefix != 0) prefixes.push_back(routes.ipv6_prefix);
   }
 }
 

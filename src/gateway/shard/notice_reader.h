@@ -62,6 +62,7 @@ class NoticeReader {
 
   struct SubscriberRoutes {
     SubscriberAddresses addresses;
+    IpPrefix ipv6_prefix;
     std::vector<IpPrefix> routed_prefixes;
 
     friend bool operator==(const SubscriberRoutes&, const SubscriberRoutes&) = default;

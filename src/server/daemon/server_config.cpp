@@ -5,6 +5,7 @@
 #include <set>
 
 #include "net/config_values.h"
+#include "server/restriction.h"
 
 namespace stackbond {
 namespace {
@@ -50,6 +51,8 @@ void read_optional_settings(const ConfigValue& root, ServerOptions& options) {
   if (const auto value = root.find("max_buffer_mib")) {
     options.max_buffer_bytes = value->to_integer<size_t>(options.worker_count, 1 << 20) << 20;
   }
+  if (const auto value = root.find("restricted_prefixes"))
+    options.restricted_prefixes = read_restricted_prefixes(*value);
   if (const auto value = root.find("direct_return")) options.is_direct_return_enabled = value->to_bool();
   if (const auto value = root.find("packet_socket")) options.is_packet_socket_enabled = value->to_bool();
   if (const auto value = root.find("fabric_mtu")) options.fabric_mtu = value->to_integer<size_t>(1280, 65535);
