@@ -7,6 +7,12 @@ namespace stackbond {
 namespace {
 
 constexpr CoalescingOptions tunnel_coalescing{.write_interval = 500us, .max_delay = 3500us};
+// A write costs as much as about four of its datagrams, so one of this many need not wait.
+constexpr size_t large_datagram_count = 8;
+// Fits one GSO batch at an MTU of 1,500.
+constexpr size_t max_buffer_size = size_t{48} << 10;
+// A query and an answer.
+constexpr size_t max_reports_size = 2 * sizeof(TunnelSizeReport);
 
 }  // namespace
 
@@ -24,7 +30,7 @@ SiteTransport::SiteTransport(const ServerOptions& options, uint16_t worker_index
       discard_buffer_(max_channel_datagram_size) {}
 
 void SiteTransport::set_routes(const RoutingTable& table) {
-  queued_tunnels_.write_all([this](Tunnel* tunnel) { flush_queued_tunnel(*tunnel); });
+  queued_tunnels_.write_all([this](Tunnel* tunnel) { flush_tunnel(*tunnel); });
   peers_.clear();
   std::vector<ServerId> active_ids;
   for (const auto& [server_id, route] : table.peers) {
@@ -87,39 +93,44 @@ MutableByteView SiteTransport::append_record(ServerId destination, BundleId bund
   const size_t record_size = get_encoded_size(TunnelRecord{record.kind, record.path}) + datagram_size;
   if (tunnel.size_monitor.is_limited() && tunnel.size + record_size > TunnelSizeMonitor::safe_size)
     flush_tunnel(tunnel);
-  if (tunnel.size > 0 && tunnel.size + record_size > max_payload_size_) {
-    // Datagrams of equal size leave as one GSO batch.
-    tunnel.buffer.resize(tunnel.size);
-    tunnel.size = std::max(tunnel.size, max_payload_size_);
-    tunnel.buffer.resize(tunnel.size, tunnel_padding_byte);
-    flush_tunnel(tunnel);
-  }
-  if (tunnel.size + record_size > tunnel.buffer.size()) tunnel.buffer.resize(tunnel.size + record_size);
-  if (!std::exchange(tunnel.is_queued, true)) queued_tunnels_.add_peer(&tunnel);
-  ByteWriter writer(MutableByteView(tunnel.buffer).subspan(tunnel.size));
+  if (tunnel.size > 0 && tunnel.size + record_size > max_payload_size_) finish_payload(tunnel);
+  const size_t offset = tunnel.full_count * max_payload_size_ + tunnel.size;
+  if (offset + record_size > tunnel.buffer.size()) tunnel.buffer.resize(offset + record_size);
+  queue_tunnel(tunnel);
+  ByteWriter writer(MutableByteView(tunnel.buffer).subspan(offset));
   tunnel.size += record_size;
   return reserve_tunnel_record(writer, record, datagram_size);
 }
 
-template <typename Message>
-void SiteTransport::send_message(Tunnel& tunnel, const Message& message) {
-  std::array<uint8_t, sizeof(Message)> buffer{};
+void SiteTransport::queue_tunnel(Tunnel& tunnel) {
+  if (!std::exchange(tunnel.is_queued, true)) queued_tunnels_.add_peer(&tunnel);
+}
+
+// Datagrams of equal size leave as one GSO batch.
+void SiteTransport::finish_payload(Tunnel& tunnel) {
+  if (tunnel.size > max_payload_size_) return flush_tunnel(tunnel);
+  const size_t end_offset = ++tunnel.full_count * max_payload_size_;
+  if (end_offset > tunnel.buffer.size()) tunnel.buffer.resize(end_offset);
+  const size_t padding_size = max_payload_size_ - std::exchange(tunnel.size, 0);
+  std::ranges::fill(MutableByteView(tunnel.buffer).first(end_offset).last(padding_size), tunnel_padding_byte);
+  if (end_offset >= max_buffer_size) flush_tunnel(tunnel);
+}
+
+void SiteTransport::send_probe(Tunnel& tunnel, const TunnelProbe& probe) {
+  std::array<uint8_t, sizeof probe> buffer{};
   ByteWriter writer(buffer);
-  encode_value(writer, message);
-  send_payload(tunnel, ByteView(buffer).first(get_encoded_size(message)));
+  encode_value(writer, probe);
+  send_payload(tunnel, writer.get_written());
 }
 
 TimePoint SiteTransport::flush(TimePoint now) {
   if (now >= loss_monitor_.get_probe_time()) {
     const TunnelProbe probe = loss_monitor_.start_probe(now);
-    for (const auto& peer : loss_monitor_.get_peers()) send_message(peers_.at(peer.server_id).tunnels.front(), probe);
+    for (const auto& peer : loss_monitor_.get_peers()) send_probe(peers_.at(peer.server_id).tunnels.front(), probe);
   }
   const TimePoint write_time = queued_tunnels_.write_due(
-      now, [this](const Tunnel* tunnel) { return tunnel->size > max_payload_size_ / 2; },
-      [&](Tunnel* tunnel) {
-        flush_queued_tunnel(*tunnel);
-        if (tunnel->size_monitor.is_query_due(now)) send_size_query(*tunnel, now);
-      });
+      now, [](const Tunnel* tunnel) { return tunnel->full_count >= large_datagram_count; },
+      [&](Tunnel* tunnel) { write_tunnel(*tunnel, now); });
   return std::min(write_time, loss_monitor_.get_probe_time());
 }
 
@@ -127,45 +138,69 @@ std::variant<PeerEnvelope::Message, DropReason> SiteTransport::open_tunnel_datag
   auto opened = envelope_.open(datagram);
   auto* message = std::get_if<PeerEnvelope::Message>(&opened);
   if (message == nullptr || message->payload.empty()) return opened;
-  const ByteView payload = message->payload;
-  if (payload.front() == TunnelSizeReport::type_byte || payload.front() == TunnelProbe::type_byte)
-    message->payload = {};
+  ByteView& payload = message->payload;
   const auto entry = peers_.find(message->sender);
-  if (entry == peers_.end() || message->sender_worker_index >= entry->second.tunnels.size()) return opened;
-  Tunnel& tunnel = entry->second.tunnels[message->sender_worker_index];
-  tunnel.size_monitor.record_received_size(payload.size());
-  if (payload.front() == TunnelSizeReport::type_byte) handle_size_report(tunnel, payload);
-  if (payload.front() == TunnelProbe::type_byte) handle_probe(tunnel, payload, now);
+  const bool is_known = entry != peers_.end() && message->sender_worker_index < entry->second.tunnels.size();
+  Tunnel* const tunnel = is_known ? &entry->second.tunnels[message->sender_worker_index] : nullptr;
+  if (is_known) tunnel->size_monitor.record_received_size(payload.size());
+  if (payload.front() == TunnelProbe::type_byte) {
+    if (is_known) handle_probe(*tunnel, payload, now);
+    payload = {};
+  }
+  while (!payload.empty() && payload.front() == TunnelSizeReport::type_byte) {
+    ByteReader reader(payload);
+    TunnelSizeReport report;
+    decode_value(reader, report);
+    if (!reader.is_valid()) return DropReason::malformed;
+    payload = reader.read_remaining();
+    if (is_known) handle_size_report(*tunnel, report);
+  }
   return opened;
 }
 
-void SiteTransport::handle_size_report(Tunnel& tunnel, ByteView payload) {
-  const auto report = decode_from_bytes<TunnelSizeReport>(payload);
-  if (!report) return;
-  if (report->is_answer) return tunnel.size_monitor.handle_answer(*report);
-  send_message(tunnel, tunnel.size_monitor.answer_query(*report));
+void SiteTransport::handle_size_report(Tunnel& tunnel, const TunnelSizeReport& report) {
+  if (report.is_answer) return tunnel.size_monitor.handle_answer(report);
+  tunnel.size_answer = tunnel.size_monitor.answer_query(report);
+  queue_tunnel(tunnel);
 }
 
 void SiteTransport::handle_probe(Tunnel& tunnel, ByteView payload, TimePoint now) {
   const auto probe = decode_from_bytes<TunnelProbe>(payload);
   if (!probe) return;
   if (probe->is_answer) return loss_monitor_.handle_answer(tunnel.destination.server_id, *probe);
-  send_message(tunnel, loss_monitor_.answer_probe(tunnel.destination.server_id, *probe, now));
+  send_probe(tunnel, loss_monitor_.answer_probe(tunnel.destination.server_id, *probe, now));
 }
 
-void SiteTransport::send_size_query(Tunnel& tunnel, TimePoint now) {
-  if (tunnel.size_monitor.is_limited()) send_payload(tunnel, Bytes(max_payload_size_, tunnel_padding_byte));
-  send_message(tunnel, tunnel.size_monitor.start_query(now));
-}
-
-void SiteTransport::flush_queued_tunnel(Tunnel& tunnel) {
-  flush_tunnel(tunnel);
-  tunnel.is_queued = false;
+void SiteTransport::send_full_payloads(Tunnel& tunnel) {
+  for (size_t index = 0; index < tunnel.full_count; ++index)
+    send_payload(tunnel, ByteView(tunnel.buffer).subspan(index * max_payload_size_, max_payload_size_));
 }
 
 void SiteTransport::flush_tunnel(Tunnel& tunnel) {
-  if (tunnel.size == 0) return;
-  send_payload(tunnel, ByteView(tunnel.buffer).first(std::exchange(tunnel.size, 0)));
+  send_full_payloads(tunnel);
+  const size_t offset = std::exchange(tunnel.full_count, 0) * max_payload_size_;
+  if (tunnel.size > 0) send_payload(tunnel, ByteView(tunnel.buffer).subspan(offset, std::exchange(tunnel.size, 0)));
+}
+
+// The reports need a datagram that any path carries. As the last one of the GSO batch, it needs no write of its own.
+void SiteTransport::write_tunnel(Tunnel& tunnel, TimePoint now) {
+  tunnel.is_queued = false;
+  TunnelSizeMonitor& monitor = tunnel.size_monitor;
+  monitor.record_sent_size(tunnel.full_count > 0 ? std::max(max_payload_size_, tunnel.size) : tunnel.size);
+  const bool is_query_due = monitor.is_query_due(now);
+  if (!is_query_due && !tunnel.size_answer) return flush_tunnel(tunnel);
+  if (tunnel.size + max_reports_size > TunnelSizeMonitor::safe_size)
+    monitor.is_limited() ? flush_tunnel(tunnel) : finish_payload(tunnel);
+  send_full_payloads(tunnel);
+  if (is_query_due && monitor.is_limited()) send_payload(tunnel, Bytes(max_payload_size_, tunnel_padding_byte));
+
+  std::array<uint8_t, TunnelSizeMonitor::safe_size> payload;
+  ByteWriter writer(payload);
+  if (is_query_due) encode_value(writer, monitor.start_query(now));
+  if (tunnel.size_answer) encode_value(writer, *std::exchange(tunnel.size_answer, std::nullopt));
+  const size_t offset = std::exchange(tunnel.full_count, 0) * max_payload_size_;
+  writer.write_bytes(ByteView(tunnel.buffer).subspan(offset, std::exchange(tunnel.size, 0)));
+  send_payload(tunnel, writer.get_written());
 }
 
 void SiteTransport::send_payload(Tunnel& tunnel, ByteView payload) {

@@ -45,7 +45,7 @@ class SiteTransport {
   // Sends a datagram for which this server is the ingress.
   void send_from_ingress(const DatagramPath& path, ByteView datagram);
   void send_record(ServerId destination, BundleId bundle_id, const TunnelRecord& record);
-  // Handles a TunnelSizeReport or a TunnelProbe itself, and then returns an empty payload.
+  // Handles each TunnelSizeReport or TunnelProbe itself, and returns the rest of the payload.
   std::variant<PeerEnvelope::Message, DropReason> open_tunnel_datagram(ByteView datagram, TimePoint now);
   // Seals and sends the probes and the partly filled tunnel datagrams that are due. Returns when the next one is.
   TimePoint flush(TimePoint now);
@@ -56,10 +56,14 @@ class SiteTransport {
   struct Tunnel {
     PeerThread destination;
     SocketAddress address;
+    // It has `full_count` payloads of the largest size, and then `size` bytes of the next.
     Bytes buffer;
+    size_t full_count = 0;
     size_t size = 0;
     bool is_queued = false;
     TunnelSizeMonitor size_monitor;
+    // It leaves with the next write.
+    std::optional<TunnelSizeReport> size_answer;
   };
 
   struct Peer {
@@ -71,14 +75,17 @@ class SiteTransport {
   // Ignores record.datagram.
   MutableByteView append_record(ServerId destination, BundleId bundle_id, const TunnelRecord& record,
                                 size_t datagram_size);
-  void handle_size_report(Tunnel& tunnel, ByteView payload);
+  void handle_size_report(Tunnel& tunnel, const TunnelSizeReport& report);
   void handle_probe(Tunnel& tunnel, ByteView payload, TimePoint now);
-  void send_size_query(Tunnel& tunnel, TimePoint now);
-  template <typename Message>
-  void send_message(Tunnel& tunnel, const Message& message);
+  void send_probe(Tunnel& tunnel, const TunnelProbe& probe);
   void send_payload(Tunnel& tunnel, ByteView payload);
+  void queue_tunnel(Tunnel& tunnel);
+  // Starts the tunnel's next payload.
+  void finish_payload(Tunnel& tunnel);
+  void send_full_payloads(Tunnel& tunnel);
   void flush_tunnel(Tunnel& tunnel);
-  void flush_queued_tunnel(Tunnel& tunnel);
+  // Also sends the size reports that are due.
+  void write_tunnel(Tunnel& tunnel, TimePoint now);
 
   const ServerOptions& options_;
   DatagramSender& site_sender_;

@@ -34,7 +34,7 @@ struct TunnelRecord {
   STACKBOND_FIELDS(kind, queue_delay_ms, path, datagram);
 };
 
-// Each of these two is the whole payload of a tunnel datagram. Its first byte is no TunnelRecordKind.
+// These may precede the records of a tunnel datagram. The first byte is no TunnelRecordKind.
 struct TunnelSizeReport {
   static constexpr uint8_t type_byte = 0xfe;
 
@@ -46,7 +46,7 @@ struct TunnelSizeReport {
   STACKBOND_FIELDS(type, is_answer, sent_size, received_size);
 };
 
-// Between the first workers of two servers. See TunnelLossMonitor.
+// The whole payload of a datagram between the first workers of two servers. See TunnelLossMonitor.
 struct TunnelProbe {
   static constexpr uint8_t type_byte = 0xfd;
 

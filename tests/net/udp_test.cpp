@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
+#include "net/udp_resteering.h"
 #include "net/udp_sender.h"
 #include "tests/net/private_network.h"
 
@@ -31,6 +32,41 @@ TEST(UdpSenderTest, CoalescesInterleavedPaths) {
   EXPECT_EQ(sender.get_counters().sent_messages, 2);
   EXPECT_THAT(receive_payloads(destinations[0], 3), ElementsAre(Bytes(100, 0), Bytes(100, 2), Bytes(100, 4)));
   EXPECT_THAT(receive_payloads(destinations[1], 3), ElementsAre(Bytes(100, 1), Bytes(100, 3), Bytes(100, 5)));
+}
+
+TEST(SteeredSocketTest, ADatagramOfAMixedGroBatchReachesItsSocket) {
+  const UdpSocket source = open_loopback_socket();
+  const std::vector<UdpSocket> sockets =
+      open_steered_sockets({.local_address = parse_address("127.0.0.1:0"), .is_gro_enabled = true}, 2, 0);
+  const std::array<Bytes, 3> payloads{{{0, 0, 0, 1, 'a'}, {0, 0, 0, 2, 'b'}, {0, 0, 0, 3, 'c'}}};
+  UdpSender mixing_sender(source);
+  for (const Bytes& payload : payloads) mixing_sender.send_datagram(get_path_to(sockets[0]), payload);
+  mixing_sender.flush();
+
+  UdpReceiver receiver;
+  const auto receive_own_payloads = [&](size_t index) {
+    UdpSender sender(sockets[index], {.selector_offset = 0});
+    std::vector<Bytes> own_payloads;
+    for (const ReceivedDatagram& datagram : receiver.receive_batch(sockets[index])) {
+      if (!SteeredSocket{index, sockets.size(), 0}.try_resteer_datagram(datagram, sender))
+        own_payloads.emplace_back(datagram.payload.begin(), datagram.payload.end());
+    }
+    sender.flush();
+    return own_payloads;
+  };
+  EXPECT_THAT(receive_own_payloads(0), IsEmpty());
+  EXPECT_THAT(receive_own_payloads(1), ElementsAre(payloads[0], payloads[2]));
+  EXPECT_THAT(receive_own_payloads(0), ElementsAre(payloads[1]));
+}
+
+TEST(SteeredSocketTest, ADatagramIsSentAgainOnlyOnce) {
+  const UdpSocket socket = open_loopback_socket();
+  UdpSender sender(socket);
+  const Bytes payload{0, 0, 0, 1};
+  const SocketAddress& address = socket.get_local_address();
+  EXPECT_TRUE((SteeredSocket{0, 2, 0}.try_resteer_datagram({{address, address}, payload}, sender)));
+  sender.flush();
+  EXPECT_EQ(sender.get_counters().sent_datagrams, 0);
 }
 
 TEST(UdpSenderTest, AFullQueueSplitsNoBatch) {

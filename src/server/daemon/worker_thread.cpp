@@ -35,10 +35,9 @@ std::unique_ptr<FrameSocket> open_frame_socket(const ServerOptions& options) {
 }
 
 std::vector<WorkerSockets> open_worker_sockets(const ServerOptions& options) {
-  // One tunnel flow carries datagrams for every worker, and GRO would merge them into one batch for one socket.
   const UdpOptions tunnel_options{.local_address = options.tunnel_address,
                                   .is_fragmentation_allowed = true,
-                                  .is_gro_enabled = options.worker_count == 1,
+                                  .is_gro_enabled = true,
                                   .has_arrival_times = true};
   std::vector<WorkerSockets> result;
   for (UdpSocket& socket : open_steered_sockets(tunnel_options, options.worker_count, worker_selector_offset)) {
@@ -60,6 +59,7 @@ WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, 
       frame_socket_(open_frame_socket(options)),
       tunnel_endpoint_(std::move(sockets.tunnel_socket), get_tunnel_sender_options(options, frame_socket_.get()),
                        receiver_, std::bind_front(&WorkerThread::handle_tunnel_datagrams, this)),
+      tunnel_steering_{worker_index, options.worker_count, worker_selector_offset},
       trunks_(loop_,
               {[this](StreamId id, ByteView data) { worker_.handle_stream_data(id, data, read_monotonic_clock()); },
                [this](StreamId id) { worker_.handle_stream_closed(id, read_monotonic_clock()); }}),
@@ -109,8 +109,10 @@ void WorkerThread::handle_site_datagrams(std::span<const ReceivedDatagram> datag
 }
 
 void WorkerThread::handle_tunnel_datagrams(std::span<const ReceivedDatagram> datagrams, ArrivalWindow window) {
-  for (const ReceivedDatagram& datagram : datagrams)
-    worker_.handle_tunnel_datagram(datagram.payload, window.now, window.get_queue_delay(datagram));
+  for (const ReceivedDatagram& datagram : datagrams) {
+    if (!tunnel_steering_.try_resteer_datagram(datagram, tunnel_endpoint_.get_sender()))
+      worker_.handle_tunnel_datagram(datagram.payload, window.now, window.get_queue_delay(datagram));
+  }
 }
 
 void WorkerThread::add_descriptors() {

@@ -7,6 +7,7 @@
 #include "net/event_loop.h"
 #include "net/message_queue.h"
 #include "net/tcp_transport.h"
+#include "net/udp_resteering.h"
 #include "server/daemon/tcp_channel_listener.h"
 #include "server/daemon/worker_endpoint.h"
 #include "server/worker.h"
@@ -53,6 +54,7 @@ class WorkerThread final : private DatagramSender {
   std::unique_ptr<FrameSocket> frame_socket_;
   std::deque<WorkerEndpoint> site_endpoints_;
   WorkerEndpoint tunnel_endpoint_;
+  SteeredSocket tunnel_steering_;
   TcpTransport trunks_;
   TcpChannelTable tcp_channels_;
   MessageQueue<WorkerCommand> commands_;
