@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <utility>
 
@@ -21,6 +22,15 @@ inline void prefetch_memory(const void* address, size_t size) {
   for (size_t offset = 0; offset < size; offset += cache_line_size) prefetch_line(begin + offset);
   // An unaligned range can end in one more line.
   if (size > alignof(std::max_align_t)) prefetch_line(begin + size - 1);
+}
+
+// For a packet's bytes. More loads into the L2 cache than into the L1 cache can be outstanding.
+inline void prefetch_payload(const void* address, size_t size) {
+  const auto* const begin = static_cast<const char*>(address);
+  for (size_t offset = 0; offset < size + cache_line_size - 1; offset += cache_line_size) {
+    __builtin_prefetch(begin + std::min(offset, size - 1), /*rw=*/0, /*locality=*/2);
+    asm volatile("");
+  }
 }
 
 // For the hash tables of Abseil. Inlining keeps g++ from removing the call.

@@ -129,6 +129,7 @@ void AgentLink::change_settings(TimePoint now) {
 }
 
 void AgentLink::apply_role_frames(const Frames& frames, TimePoint /*now*/) {
+  get_sender().get_source().get_queue().set_batch_level(frames.flags.batch_level);
   if (frames.acknowledgement) apply_acknowledgement(*frames.acknowledgement);
   if (frames.attachment) {
     apply_rate_plan();
@@ -166,6 +167,7 @@ void AgentLink::write_repeated_frames(OutgoingDatagram& datagram) {
   if (settings_state_ == SettingsState::confirmed) return;
   SettingsFrame settings = make_settings(hints_);
   settings.version = settings_version_;
+  settings.accepts_batch_level = true;
   settings.retained = retained_;
   settings.has_term_start_in_retained =
       std::ranges::any_of(get_attachments().get_term_starts(), [this](const TermStart& start) {

@@ -6,8 +6,10 @@
 namespace stackbond {
 namespace {
 
-// A burst is this long at the pacing rate. It leaves in one system call.
+// A burst is this long at the pacing rate, and as much longer for each of the first batch levels. It leaves in one
+// system call.
 constexpr Duration burst_duration = 4ms;
+constexpr int max_burst_level = 2;
 // A timer that fires up to this late costs no throughput.
 constexpr Duration timer_slack = 2500us;
 constexpr Duration timeout_margin = 15ms;
@@ -67,10 +69,11 @@ PathHint ChannelSender::get_hint() const {
       .max_datagram_size = static_cast<uint16_t>(mtu_prober_.is_measured() ? mtu_prober_.get_max_size() : 0)};
 }
 
-ChannelSender::Burst ChannelSender::start_burst(bool carries_slow_start, TimePoint now) {
+ChannelSender::Burst ChannelSender::start_burst(bool carries_slow_start, uint8_t batch_level, TimePoint now) {
   carries_slow_start_ = carries_slow_start;
   is_burst_limited_ = is_waiting_ || now <= next_send_time_ + timer_slack;
   Burst burst = start_control_burst(now);
+  burst.end_time = now + (1 + std::min<int>(batch_level, max_burst_level)) * burst_duration;
   burst.window = get_window(now);
   burst.max_window = controller_.get_max_window(get_base_feedback_delay());
   return burst;
@@ -88,7 +91,7 @@ ChannelSender::Burst ChannelSender::start_control_burst(TimePoint now) {
 }
 
 bool ChannelSender::can_continue_burst(const Burst& burst) const {
-  return next_send_time_ < burst.now + burst_duration && log_.get_in_flight_bytes() < burst.window;
+  return next_send_time_ < burst.end_time && log_.get_in_flight_bytes() < burst.window;
 }
 
 TimePoint ChannelSender::set_waiting(bool is_waiting, TimePoint now) {

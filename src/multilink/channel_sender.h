@@ -19,6 +19,8 @@ class ChannelSender {
     size_t window = 0;
     // The value of RateController::get_max_window().
     size_t max_window = 0;
+    // It ends when the pacing reaches this time.
+    TimePoint end_time;
   };
 
   // `return_delay` is the delay of the channels on which the peer sends receipts.
@@ -36,7 +38,7 @@ class ChannelSender {
   }
   // Pacing. A burst starts when is_ready() and lasts while can_continue_burst().
   [[nodiscard]] bool is_ready(TimePoint now) const { return next_send_time_ <= now && has_window(now); }
-  Burst start_burst(bool carries_slow_start, TimePoint now);
+  Burst start_burst(bool carries_slow_start, uint8_t batch_level, TimePoint now);
   // For a datagram that does not wait for the pacing.
   Burst start_control_burst(TimePoint now);
   [[nodiscard]] bool can_continue_burst(const Burst& burst) const;

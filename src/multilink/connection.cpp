@@ -12,8 +12,6 @@ constexpr Duration max_common_failure_skew = 1s;
 // A channel that has sent nothing for this long may become dormant.
 constexpr Duration min_dormancy_pause = 900ms;
 constexpr Duration floor_interval = 200ms;
-// A channel that has been silent for this long while another was not may have failed.
-constexpr Duration max_control_channel_silence = 80ms;
 constexpr Duration max_control_skew = 55ms;
 // At 70% loss, a receipt with this many further copies arrives in 94% of the cases.
 constexpr int receipt_copy_count = 7;
@@ -390,7 +388,17 @@ void Connection::send_document_part(TimePoint now) {
   send_single_datagram(*channel, datagram, now);
 }
 
+// A schedule would nearly always select the same channel, and would load the state of all.
+Channel* Connection::find_sole_data_channel(TimePoint now) const {
+  if (!may_skip_control_schedule(now)) return nullptr;
+  Channel* const channel = channels_.find_channel(receiver_.get_last_channel());
+  const bool is_suitable =
+      channel != nullptr && channel->policy == ChannelPolicy::normal && !channel->is_slow && channel->is_usable();
+  return is_suitable ? channel : nullptr;
+}
+
 Channel* Connection::select_control_channel(TimePoint now) {
+  if (Channel* const channel = find_sole_data_channel(now)) return channel;
   const Schedule schedule = sender_.update_schedule(now);
   if (schedule.assignments.empty()) return nullptr;
   // Alternating between the two fastest channels that the peer uses keeps receipts flowing when one of them fails.
@@ -445,6 +453,7 @@ ChannelBurst Connection::open_burst(Channel& channel, const ChannelSender::Burst
   datagram.pad_to(min_datagram_size_);
   const size_t size = datagram.size();
   const MutableByteView plaintext = datagram.writer.get_written();
+  datagram.flags.batch_level = announced_batch_level_;
   plaintext[0] = encode_flags(datagram.flags);
   const uint64_t number = channel.sender.add_datagram(burst.pacing,
                                                       SentDatagram{.size = static_cast<uint16_t>(size),

@@ -126,6 +126,8 @@ class Connection : protected ReassemblerListener,
   bool send_attachment(TimePoint now);
   [[nodiscard]] SettingsFrame make_settings(const HintsFrame& hints) const;
   void set_options(const LinkOptions& options);
+  // Sets DatagramFlags::batch_level of the following datagrams.
+  void announce_batch_level(uint8_t level) { announced_batch_level_ = level; }
 
   [[nodiscard]] const LinkOptions& get_options() const { return options_; }
   [[nodiscard]] LinkListener& get_listener() const { return listener_; }
@@ -162,6 +164,11 @@ class Connection : protected ReassemblerListener,
   [[nodiscard]] TimePoint get_link_control_deadline() const {
     return std::min(receiver_.get_receipt_deadline(), state_timers_.get_deadline());
   }
+  [[nodiscard]] bool may_skip_control_schedule(TimePoint now) const {
+    return sender_.get_source().get_queue().get_batch_level(now) > 0 && receiver_.has_sole_channel();
+  }
+  // Returns the only channel on which the peer sends data, if it may carry the receipts without a schedule, or null.
+  [[nodiscard]] Channel* find_sole_data_channel(TimePoint now) const;
   Channel* select_control_channel(TimePoint now);
   void send_document_part(TimePoint now);
   void prefetch_for_poll(int level) const;
@@ -174,6 +181,7 @@ class Connection : protected ReassemblerListener,
   // These two spare each poll a read of `documents_`.
   bool has_unconfirmed_document_ = false;
   bool is_document_part_due_ = false;
+  uint8_t announced_batch_level_ = 0;
   StateTimers state_timers_;
   LinkListener& listener_;
   PathManager& paths_;

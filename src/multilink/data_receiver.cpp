@@ -28,8 +28,8 @@ void DataReceiver::start_term(SequenceNumber first_sequence, TimePoint now) {
 
 void DataReceiver::record_arrival(Channel& channel, size_t size, TimePoint now) {
   channel.received_bytes += size;
+  if (std::exchange(last_channel_, channel.index) != channel.index) other_receive_time_ = last_receive_time_;
   channel.last_receive_time = last_receive_time_ = now;
-  last_channel_ = channel.index;
 }
 
 void DataReceiver::apply_frames(Channel& channel, uint64_t number, const Frames& frames, bool is_oversized,

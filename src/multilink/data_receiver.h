@@ -6,6 +6,9 @@
 
 namespace stackbond {
 
+// A channel that has been silent for this long while another was not may have failed.
+inline constexpr Duration max_control_channel_silence = 80ms;
+
 // The receiving direction of a link: it reassembles packets, applies the loss rules, and times and writes the receipts.
 class DataReceiver {
  public:
@@ -32,6 +35,11 @@ class DataReceiver {
   // The arrival of the latest authentic datagram, or the latest start of a term or construction if that is later.
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
   [[nodiscard]] ChannelIndex get_last_channel() const { return last_channel_; }
+  // Returns whether that channel has carried data, and all other channels have been silent since before that.
+  [[nodiscard]] bool has_sole_channel() const {
+    return last_receive_time_ - other_receive_time_ > max_control_channel_silence &&
+           last_data_time_ > other_receive_time_;
+  }
   [[nodiscard]] TimePoint get_last_data_time() const { return last_data_time_; }
   // Returns whether the peer sends data so often that its receipts need no datagrams of their own.
   [[nodiscard]] bool is_peer_dense(TimePoint now) const;
@@ -53,6 +61,8 @@ class DataReceiver {
   Receipts receipts_;
   SequenceNumber highest_floor_ = 0;
   TimePoint last_receive_time_;
+  // The latest arrival on a channel other than `last_channel_`.
+  TimePoint other_receive_time_ = distant_past;
   TimePoint last_data_time_ = distant_past;
   // Since when data has arrived without a pause.
   TimePoint burst_start_time_ = distant_past;

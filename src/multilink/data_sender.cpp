@@ -309,7 +309,8 @@ bool DataSender::has_data(const Channel& channel, size_t threshold_bytes) {
 void DataSender::send_burst(Channel& channel, size_t threshold_bytes, const PacketSource::Context& context) {
   const TimePoint now = context.now;
   const ChannelBurst burst =
-      output_.open_burst(channel, channel.sender.start_burst(source_.get_queue().is_in_slow_start(), now));
+      output_.open_burst(channel, channel.sender.start_burst(source_.get_queue().is_in_slow_start(),
+                                                             source_.get_queue().get_batch_level(now), now));
   const size_t max_size = channel.sender.get_max_datagram_size();
   // The receipt then joins the peer's data, and the shorter mode lets a failed channel time out sooner.
   const ReceiptMode longest_mode = output_.is_peer_dense(now) ? ReceiptMode::normal : ReceiptMode::relaxed;

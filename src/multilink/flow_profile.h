@@ -31,8 +31,10 @@ class FlowProfile {
   [[nodiscard]] uint32_t get_real_time_rate() const { return steady_score_ > 0 ? rate_ : 0; }
   // Returns whether the flow has been real-time for seconds.
   [[nodiscard]] bool is_established() const { return steady_score_ > max_steady_score / 2; }
-  // Returns whether small packets of one size keep a steady interval in a transfer, as in a VPN with a call inside.
-  [[nodiscard]] bool is_tunnel_with_call() const { return !has_priority_ && call_memory_ > 0us; }
+  // Returns whether small packets of one size keep a steady interval, as those of voice do.
+  [[nodiscard]] bool has_call() const { return call_memory_ > 0us; }
+  // Returns whether they do so in a transfer, as in a VPN with a call inside.
+  [[nodiscard]] bool is_tunnel_with_call() const { return !has_priority_ && has_call(); }
   // Returns whether the latest packet is among the first of a TCP or QUIC connection.
   [[nodiscard]] bool is_in_slow_start() const { return is_responsive_ && packet_count_ < slow_start_packet_count; }
   // Returns whether the flow's packets may wait for a batch. A short transfer takes a fixed number of round trips.

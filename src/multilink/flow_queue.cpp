@@ -109,7 +109,8 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   bytes_ += packet.size();
   direct_bytes_ += packet.size();
   const bool joins_batch = backlogged_flow_count_ == 0 && !is_backlog && !ration_.is_active() &&
-                           !(has_delay_floor_ && flow.delay_floor) && (batch_.empty() || flow.profile.is_bulk());
+                           !(has_delay_floor_ && flow.delay_floor) &&
+                           (batch_.empty() || flow.profile.is_bulk() || get_batch_level(now) > 0);
   if (!joins_batch) distribute_batch();
   QueuedPacket& queued = joins_batch ? batch_.append_element() : append_to_flow(index, packet.size());
   queued.data = stored.data;
@@ -155,7 +156,8 @@ void FlowQueue::schedule_flow(FlowIndex index, RingBuffer<FlowIndex>& list) {
 
 QueuedPacket FlowQueue::dequeue(const QueueLimits& limits, TimePoint now) {
   // Queue management would do nothing to a packet that has waited for less.
-  if (!batch_.empty() && now - batch_.front().enqueue_time < min_queue_target) return pop_packet(batch_);
+  if (!batch_.empty() && now - batch_.front().enqueue_time < min_queue_target + batch_timer_.get_added_delay(now))
+    return pop_packet(batch_);
   distribute_batch();
   return dequeue_from_flows(limits, now);
 }
@@ -400,11 +402,13 @@ bool FlowQueue::classify_arrival(Flow& flow, const FlowIdentity& identity, ByteV
   real_time_rate_ += profile.get_real_time_rate();
   is_in_slow_start_ = profile.is_in_slow_start();
   if (profile.is_tunnel_with_call()) tunneled_call_memory_ = 2;
-  if (profile.is_bulk()) {
-    batch_timer_.add_bulk_packet(direct_bytes_, empty(), profile.is_responsive(), now);
-  } else {
-    batch_timer_.add_urgent_packet();
-  }
+  if (profile.is_established() || profile.has_call() || identity.is_expedited)
+    batch_timer_.record_real_time_packet(now);
+  using enum BatchTimer::PacketKind;
+  batch_timer_.add_packet(!profile.is_bulk()        ? urgent
+                          : profile.is_responsive() ? responsive
+                                                    : bulk,
+                          direct_bytes_, empty(), now);
   if (!identity.is_timed || profile.get_real_time_rate() > 0) return false;
   if (profile.is_responsive()) flow.recent_bytes += static_cast<uint32_t>(packet.size());
   return profile.is_responsive() || flow_limits_.times_unknown_flows;
@@ -556,7 +560,9 @@ QueuedPacket FlowQueue::pop_packet(Flow& flow) {
 QueuedPacket FlowQueue::pop_packet(RingBuffer<QueuedPacket>& packets) {
   const QueuedPacket packet = packets.front();
   packets.discard_front(1);
-  if (!packets.empty() && !packets.front().is_preloaded) prefetch_memory(packets.front().data, packets.front().size);
+  // The flows take turns, so the next packet of one leaves later than the next one of the batch.
+  if (const size_t index = &packets == &batch_ ? 1 : 0; index < packets.size() && !packets[index].is_preloaded)
+    prefetch_payload(packets[index].data, packets[index].size);
   timed_packet_count_ -= packet.is_timed ? 1 : 0;
   bytes_ -= packet.size;
   direct_bytes_ -= packet.is_preloaded ? 0 : packet.size;

@@ -44,6 +44,10 @@ class FlowQueue {
 
   void set_options(const LinkOptions& options);
 
+  // See BatchTimer.
+  void set_batch_level(uint8_t level) { batch_timer_.set_level(level); }
+  [[nodiscard]] uint8_t get_batch_level(TimePoint now) const { return batch_timer_.get_level(now); }
+
   // If memory is short, drops packets of the longest flow or `packet` itself.
   void enqueue(ByteView packet, TimePoint now);
   // The result has no data if no packet is ready. Otherwise the caller releases it.

@@ -42,6 +42,11 @@ void OwnerLink::request_probe(ChannelIndex index) {
   request_poll();
 }
 
+void OwnerLink::set_batch_level(uint8_t level) {
+  get_sender().get_source().get_queue().set_batch_level(level);
+  announce_batch_level(accepts_batch_level_ ? level : 0);
+}
+
 void OwnerLink::set_rationed_channels(ChannelMask channels) {
   if (std::exchange(rationed_channels_, channels) == channels) return;
   for (const auto& channel : get_channels())
@@ -108,6 +113,7 @@ void OwnerLink::apply_settings(const SettingsFrame& settings, TimePoint now) {
   }
   if (settings.version <= settings_version_) return;
   settings_version_ = settings.version;
+  accepts_batch_level_ = settings.accepts_batch_level;
   reassembler.add_floor(settings.retained.begin, now);
   LinkOptions options = get_options();
   options.queue_discipline = settings.is_fifo ? QueueDiscipline::fifo : QueueDiscipline::fair;

@@ -24,6 +24,8 @@ class OwnerLink final : public Connection {
   [[nodiscard]] SequenceNumber get_received_end() { return get_receiver().get_reassembler().get_end_sequence(); }
   // Asks the agent to probe a channel whose failure it would otherwise notice only when it next uses it.
   void request_probe(ChannelIndex index);
+  // Lengthens the batches of both directions. See BatchTimer.
+  void set_batch_level(uint8_t level);
   // Tells the agent the rate at which its packets are policed (0 means no limit) and, within about a second, the outage
   // policy.
   void announce_policies(uint32_t kilobits_per_second, std::optional<OutagePolicy> outage_policy, TimePoint now);
@@ -133,6 +135,8 @@ class OwnerLink final : public Connection {
   std::optional<SequenceRange> uncertain_range_;
   bool has_receive_position_;
   bool has_unsent_rate_plan_ = false;
+  // From the agent's settings.
+  bool accepts_batch_level_ = false;
   ChannelMask rationed_channels_ = 0;
   uint32_t announced_rate_kbps_ = 0;
   bool has_expired_data_ = false;

@@ -42,7 +42,9 @@ void FlowQueue::prefetch_flows() const {
 void FlowQueue::prefetch_packets(int level) const {
   if (!batch_.empty()) {
     if (level == 0) batch_.prefetch_ends(confirmed_count, 0);
-    if (level == 1) prefetch_memory(batch_.front().data, batch_.front().size);
+    // pop_packet() loads the others.
+    for (size_t index = 0; level == 1 && index < std::min<size_t>(batch_.size(), 2); ++index)
+      prefetch_payload(batch_[index].data, batch_[index].size);
   } else if (!empty()) {
     for (const Flow& flow : std::span(flows_).first(std::min(flows_.size(), max_flow_count))) {
       if (level == 0) prefetch_object(flow);
@@ -94,7 +96,9 @@ void Connection::prefetch_for_poll(int level) const {
 void Connection::prefetch_for_link_control() const {
   if (get_link_control_deadline() > deadline_) return;
   cipher_->prefetch_send_key(0);
-  for (const Channel* const channel : channels_) prefetch_sender(*channel);
+  const ChannelMask mask =
+      may_skip_control_schedule(deadline_) ? get_channel_bit(receiver_.get_last_channel()) : UINT8_MAX;
+  for (const Channel* const channel : channels_.select_channels(mask)) prefetch_sender(*channel);
 }
 
 void Connection::prefetch_for_receipt(int level) const {

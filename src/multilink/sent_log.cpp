@@ -4,8 +4,9 @@ namespace stackbond {
 
 void SentLog::add_datagram(const SentDatagram& datagram, std::span<const Piece> pieces) {
   const uint64_t number = get_next_number();
-  const Record record{datagram, pieces.empty() ? Piece() : pieces.front(),
-                      static_cast<uint32_t>(pieces_begin_ + pieces_.size()), static_cast<uint8_t>(pieces.size())};
+  Record& record = records_.append_element();
+  record = {datagram, pieces.empty() ? Piece() : pieces.front(), static_cast<uint32_t>(pieces_begin_ + pieces_.size()),
+            static_cast<uint8_t>(pieces.size())};
   if (!record.is_prompt() && first_prompt_ == number) ++first_prompt_;
   if (record.is_timed()) {
     in_flight_bytes_ += datagram.size;
@@ -13,7 +14,6 @@ void SentLog::add_datagram(const SentDatagram& datagram, std::span<const Piece> 
   } else if (first_timed_ == number) {
     ++first_timed_;
   }
-  records_.push_back(record);
   for (size_t index = 1; index < pieces.size(); ++index) pieces_.push_back(pieces[index]);
 }
 

@@ -87,6 +87,7 @@ void BundleTable::install_bundle(const InstallBundle& installation, TimePoint no
     free_slots_.push_back(static_cast<SlotIndex>(slots_.size()));
     slots_.emplace_back();
     deadlines_.reserve_indexes(slots_.size());
+    batch_level_meter_.reserve_indexes(slots_.size());
   }
   const auto [entry, is_new] = slot_indexes_.try_emplace(installation.bundle_id, free_slots_.back());
   if (is_new) free_slots_.pop_back();
@@ -136,6 +137,12 @@ std::vector<BundleId> BundleTable::list_silent_bundles(TimePoint now, Duration d
 
 void BundleTable::request_poll(BundleId bundle_id) {
   if (const std::optional<SlotIndex> index = find_slot(bundle_id)) request_poll(*index);
+}
+
+void BundleTable::record_datagram(BundleId bundle_id) {
+  const SlotIndex index = slot_indexes_.at(bundle_id);
+  batch_level_meter_.count_event(index);
+  request_poll(index);
 }
 
 void BundleTable::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
@@ -193,6 +200,7 @@ void BundleTable::expire_final_accounts(TimePoint now) {
 }
 
 TimePoint BundleTable::poll(TimePoint now) {
+  environment_.batch_level = batch_level_meter_.update_level(is_limiting(), now);
   expire_final_accounts(now);
   if (now >= ingress_check_time_) check_ingress_servers();
   // The worker's status wakes it often enough for this.
@@ -276,6 +284,7 @@ void BundleTable::handle_record(SlotIndex index, const Record& record) {
   OwnedBundle& bundle = *slots_[index].bundle;
   if (bundle.get_epoch() != record.epoch || !bundle.get_trunk().is_message_source()) return;
   bundle.handle_record(record, receive_time_);
+  if (record_access<Record> == LinkAccess::enqueue) batch_level_meter_.count_event(index);
   const TimePoint deadline = record_access<Record> == LinkAccess::poll ? distant_past : bundle.get_record_deadline();
   if (deadline <= receive_time_) return request_poll(index);
   deadlines_.lower_deadline(index, deadline);

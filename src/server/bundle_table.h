@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/deadline_table.h"
+#include "server/batch_level_meter.h"
 #include "server/owned_bundle.h"
 
 namespace stackbond {
@@ -33,6 +34,8 @@ class BundleTable {
   [[nodiscard]] std::vector<BundleId> list_silent_bundles(TimePoint now, Duration duration) const;
   // Makes the next poll() poll the bundle. Call it after changing the result of find_bundle().
   void request_poll(BundleId bundle_id);
+  // Call it instead after the bundle has accepted a datagram.
+  void record_datagram(BundleId bundle_id);
 
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id, TimePoint now);
@@ -99,6 +102,7 @@ class BundleTable {
   std::vector<SlotIndex> free_slots_;
   std::vector<SlotIndex> due_slots_;
   DeadlineTable deadlines_;
+  BatchLevelMeter batch_level_meter_;
   std::tuple<RecordBatch<trunk::DownstreamPacket>, RecordBatch<trunk::Confirmation>> record_batches_;
   // Of the removed bundles, in expiry order. Each new attachment gets them again, because a holder may fail with them.
   std::deque<FinalAccount> final_accounts_;

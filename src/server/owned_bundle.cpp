@@ -308,6 +308,7 @@ TimePoint OwnedBundle::poll(TimePoint now) {
   const TimePoint handover_deadline = has_handover_work ? poll_handover(now) : no_deadline;
   if (!link_) return no_deadline;
   link_time_ = now;
+  link_->set_batch_level(environment_.batch_level);
   poll_upstream_throttle(now);
   const TimePoint skip_deadline = poll_uncertain_packets(now);
   TimePoint link_deadline = std::min(skip_deadline, link_->poll(now));

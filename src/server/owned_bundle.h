@@ -31,6 +31,8 @@ struct BundleEnvironment {
   std::shared_ptr<const ProfileTable> profiles;
   // Bounds the copies of receipts for all of a worker's bundles, because overload makes every channel lossy.
   TokenBucket receipt_copy_budget{200us, 500};
+  // See BatchLevelMeter.
+  uint8_t batch_level = 0;
   OverloadController overload{{.upstream_cost = 1.5, .is_downstream_fifo = false}};
 };
 

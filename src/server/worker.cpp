@@ -266,7 +266,7 @@ class Worker::Impl {
     if (const auto drop_reason = bundle->handle_datagram(ingress_id, header, record, now)) {
       return count_drop(*drop_reason);
     }
-    bundles_.request_poll(header.bundle_id);
+    bundles_.record_datagram(header.bundle_id);
   }
 
   TunnelRecordKind admit_channel(const ChannelHeader& header, const DatagramPath& path, TimePoint now) {

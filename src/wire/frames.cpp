@@ -38,10 +38,12 @@ constexpr uint64_t max_usage_units = (uint64_t{1} << 35) - 1;
 constexpr uint8_t receipt_mode_mask = 0x07;
 constexpr uint8_t probe_bit = 0x08;
 constexpr uint8_t answer_bit = 0x10;
+constexpr int batch_level_shift = 5;
 
 constexpr uint8_t fifo_bit = 0x01;
 constexpr uint8_t late_binding_bit = 0x02;
 constexpr uint8_t duplication_bit = 0x04;
+constexpr uint8_t batch_level_bit = 0x10;
 constexpr uint8_t term_start_bit = 0x80;
 
 constexpr uint64_t max_age_us = (1 << 28) - 1;
@@ -149,6 +151,7 @@ SettingsFrame read_settings(ByteReader& reader) {
   frame.is_fifo = (bits & fifo_bit) != 0;
   frame.uses_late_binding = (bits & late_binding_bit) != 0;
   frame.duplicates_sparse_flows = (bits & duplication_bit) != 0;
+  frame.accepts_batch_level = (bits & batch_level_bit) != 0;
   frame.has_term_start_in_retained = (bits & term_start_bit) != 0;
   frame.retained.begin = read_varint(reader, max_sequence);
   frame.retained.end = frame.retained.begin + read_varint(reader, max_sequence - frame.retained.begin);
@@ -269,9 +272,11 @@ void write_channel_receipt(const ChannelReceipt& receipt, ByteWriter& writer) {
 bool parse_frames(ByteView plaintext, Frames& frames) {
   ByteReader reader(plaintext);
   const auto flags = reader.read<uint8_t>();
-  if (flags >= 2 * answer_bit || (flags & receipt_mode_mask) > to_underlying(ReceiptMode::immediate)) return false;
+  const auto batch_level = static_cast<uint8_t>(flags >> batch_level_shift);
+  if (batch_level > max_batch_level || (flags & receipt_mode_mask) > to_underlying(ReceiptMode::immediate))
+    return false;
   frames.flags = {static_cast<ReceiptMode>(flags & receipt_mode_mask), (flags & probe_bit) != 0,
-                  (flags & answer_bit) != 0};
+                  (flags & answer_bit) != 0, batch_level};
   while (reader.get_remaining_size() > 0) {
     const auto type = reader.read<uint8_t>();
     if ((type & ~(FragmentFrame::begin_bit | FragmentFrame::end_bit | FragmentFrame::payload_bit)) ==
@@ -286,7 +291,7 @@ bool parse_frames(ByteView plaintext, Frames& frames) {
 
 uint8_t encode_flags(DatagramFlags flags) {
   return static_cast<uint8_t>(to_underlying(flags.receipt_mode) | (flags.is_probe ? probe_bit : 0) |
-                              (flags.is_answer ? answer_bit : 0));
+                              (flags.is_answer ? answer_bit : 0) | flags.batch_level << batch_level_shift);
 }
 
 void write_frame(const BindingFrame& frame, ByteWriter& writer) {
@@ -333,6 +338,7 @@ void write_frame(const SettingsFrame& frame, ByteWriter& writer) {
   write_varint(frame.version, writer);
   writer.write(static_cast<uint8_t>((frame.is_fifo ? fifo_bit : 0) | (frame.uses_late_binding ? late_binding_bit : 0) |
                                     (frame.duplicates_sparse_flows ? duplication_bit : 0) |
+                                    (frame.accepts_batch_level ? batch_level_bit : 0) |
                                     (frame.has_term_start_in_retained ? term_start_bit : 0)));
   write_varint(frame.retained.begin, writer);
   write_varint(frame.retained.size(), writer);

@@ -48,11 +48,15 @@ constexpr ChannelMask get_channel_bit(size_t channel) { return static_cast<Chann
 // How soon the peer must send a receipt for a datagram.
 enum class ReceiptMode : uint8_t { none, lazy, relaxed, normal, immediate };
 
+inline constexpr uint8_t max_batch_level = 3;
+
 struct DatagramFlags {
   ReceiptMode receipt_mode = ReceiptMode::none;
   // Requests an answer on the same channel.
   bool is_probe = false;
   bool is_answer = false;
+  // From an owner, and only after SettingsFrame::accepts_batch_level. See BatchTimer.
+  uint8_t batch_level = 0;
 };
 
 struct FragmentFrame {
@@ -137,6 +141,8 @@ struct SettingsFrame {
   bool is_fifo = false;
   bool uses_late_binding = false;
   bool duplicates_sparse_flows = false;
+  // An agent of release 0.3.0 rejects a datagram with DatagramFlags::batch_level.
+  bool accepts_batch_level = false;
   // The packets that the agent had numbered and that were not acknowledged when the term began.
   SequenceRange retained;
   // Some of them were numbered after one of the TermStarts, which follow in the attachment.

@@ -79,11 +79,12 @@ TEST(FramesTest, RoundTripsStateFrames) {
   SettingsFrame sent{.version = 3,
                      .is_fifo = true,
                      .duplicates_sparse_flows = true,
+                     .accepts_batch_level = true,
                      .retained = {10, 20},
                      .has_term_start_in_retained = true};
   sent.channels[5] = ChannelSettings{2, 620, {25'000, 1400}};
   const SettingsFrame received = round_trip(sent).settings.value_or(SettingsFrame());
-  EXPECT_THAT(received, testing::FieldsAre(3, true, false, true, sent.retained, true, testing::_));
+  EXPECT_THAT(received, testing::FieldsAre(3, true, false, true, true, sent.retained, true, testing::_));
   EXPECT_FALSE(received.channels[0]);
   EXPECT_THAT(received.channels[5], testing::Optional(testing::FieldsAre(2, 620, testing::FieldsAre(25'000, 1400))));
 }
@@ -98,7 +99,7 @@ TEST(FramesTest, RoundsUsageDownAndLimitsIt) {
 TEST(FramesTest, RejectsMalformedPlaintext) {
   EXPECT_TRUE(is_valid({0, 0x13, 0, 0, 0, 0, 1, 9}));
   EXPECT_FALSE(is_valid({})) << "no flags";
-  EXPECT_FALSE(is_valid({0x20})) << "reserved flag";
+  EXPECT_FALSE(is_valid({0x80})) << "reserved flag";
   EXPECT_FALSE(is_valid({0x05})) << "unknown receipt mode";
   EXPECT_FALSE(is_valid({0, 0x0f})) << "unknown frame type";
   EXPECT_FALSE(is_valid({0, 0x13, 0, 0, 0, 0, 2, 9})) << "truncated data";

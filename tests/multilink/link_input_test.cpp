@@ -79,6 +79,28 @@ class ScriptedLink {
   std::array<uint64_t, max_channel_count> next_numbers{};
 };
 
+// An agent of release 0.3.0 would reject every datagram with a level.
+TEST(BatchLevelFlagTest, OnlyAnAgentThatAcceptsItGetsIt) {
+  for (const bool accepts_batch_level : {false, true}) {
+    ScriptedLink peer(LinkRole::owner);
+    SettingsFrame settings{.version = 1, .accepts_batch_level = accepts_batch_level};
+    settings.channels[x].emplace();
+    peer.receive(peer.seal_datagram(x, [&](ByteWriter& writer) { write_frame(settings, writer); }));
+    peer.link.owner->set_batch_level(2);
+    peer.receive(peer.seal_datagram(
+        x, [](ByteWriter& writer) { writer.get_written().back() = encode_flags({.is_probe = true}); }));
+
+    const ByteView answer = peer.listener.get_last_datagram();
+    const auto header = std::get<ChannelHeader>(parse_channel_header(answer));
+    Bytes plaintext(answer.size() - datagram_overhead);
+    ASSERT_TRUE(Aead(Key{}).open({x, header.datagram_number}, answer.first(channel_header_size),
+                                 answer.subspan(channel_header_size), plaintext));
+    Frames frames;
+    ASSERT_TRUE(parse_frames(plaintext, frames));
+    EXPECT_EQ(frames.flags.batch_level, accepts_batch_level ? 2 : 0);
+  }
+}
+
 // The cases of RFC 1990 section 4.1, with sequence numbers that count packets instead of fragments.
 
 TEST(LossDetectionTest, MiddleFragmentLost) {
@@ -338,8 +360,8 @@ class RandomFrameWriter {
 
   void write_state(ByteWriter& writer) {
     const PathHint hint{static_cast<uint32_t>(draw_value()), static_cast<uint16_t>(draw_value())};
-    SettingsFrame settings{
-        draw_below(1000), draw_below(2) == 0, draw_below(2) == 0, draw_below(2) == 0, {0, draw_value() >> 3}};
+    SettingsFrame settings{draw_below(1000),      draw_below(2) == 0, draw_below(2) == 0, draw_below(2) == 0, true,
+                           {0, draw_value() >> 3}};
     settings.retained.begin = draw_below(200) == 0 ? settings.retained.end : 0;
     for (auto& channel : settings.channels) {
       if (draw_below(4) != 0)

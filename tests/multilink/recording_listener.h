@@ -27,6 +27,7 @@ class RecordingListener final : public LinkListener, public ReassemblerListener 
   }
 
   std::vector<std::string> take_events() { return std::exchange(events_, {}); }
+  [[nodiscard]] ByteView get_last_datagram() const { return datagram_; }
 
  private:
   Bytes datagram_;
