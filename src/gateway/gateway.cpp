@@ -244,12 +244,20 @@ class Gateway::Impl {
       case StreamPurpose::standby:
         return handle_gateway_message(stream_id, stream, message);
       case StreamPurpose::trunk:
-        context_.health.record_trunk_message(stream_id, message.empty());
-        return context_.forwarder.handle_trunk_message(stream_id, stream, message, context_.now);
+        return handle_trunk_message(stream_id, stream, message);
       case StreamPurpose::witness:
         break;
     }
     return false;
+  }
+
+  bool handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message) {
+    context_.health.record_trunk_message(stream_id, message.empty());
+    if (const auto signal = trunk::parse_signal(message); signal && signal->kind == trunk::SignalKind::auxiliary) {
+      context_.health.set_auxiliary(stream_id, signal->token != trunk::Token{});
+      return true;
+    }
+    return context_.forwarder.handle_trunk_message(stream_id, stream, message, context_.now);
   }
 
   bool handle_gateway_message(StreamId stream_id, SecureStream& stream, ByteView message) {

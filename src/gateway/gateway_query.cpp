@@ -16,7 +16,7 @@ void extend_status(const ShardContext& context, const std::map<ShardId, Shard>& 
   if (context.options.thread_index == 0) context.options.fill_host_status(status);
   if (!context.directory.is_loaded()) status.set_is_ready(false);
   if (!context.store.has_quorum()) status.set_lacks_quorum(true);
-  if (context.health.get_working_trunk_count() == 0) status.set_lacks_trunks(true);
+  if (context.health.get_total_working_count() == 0) status.set_lacks_trunks(true);
   status.set_busy_share(std::max(status.busy_share(), context.load.busy_share));
   status.set_late_share(std::max(status.late_share(), context.load.late_share));
   if (context.load.is_overloaded) status.set_is_overloaded(true);

@@ -21,6 +21,11 @@ bool lists_shard(const google::protobuf::RepeatedField<uint32_t>& shard_ids, Sha
   return std::ranges::count(shard_ids, to_underlying(shard_id)) > 0;
 }
 
+// The bidder has no trunk for the shard, and reaches other gateways.
+bool lacks_trunk(const control::Bid& bid, ShardId shard_id) {
+  return !bid.shard_ids().empty() && !lists_shard(bid.unsteady_shard_ids(), shard_id);
+}
+
 // A bundle that has service moves only to a server at which it keeps it.
 bool is_excluded(ServerId server_id, const control::Bid& bid, const AuctionCriteria& criteria) {
   if (server_id == criteria.owner_id || bid.seed() < criteria.min_seed) return true;
@@ -51,12 +56,22 @@ bool BidBook::ensure_fresh_bids(const AuctionCriteria& criteria) {
   std::ranges::for_each(criteria.ingress_ids, ensure_bid);
   ensure_bid(criteria.owner_id);
   ensure_bid(criteria.required_id);
-  if (criteria.requires_cell_bids && directory_.get_active_ids().size() > max_round_size) {
-    const std::vector<ServerId>& cell_ids = directory_.get_cell_ids(criteria.shard_id);
-    for (size_t offset = 0; offset < std::min<size_t>(cell_ids.size(), min_cell_size); ++offset)
-      ensure_bid(cell_ids[(round_ + offset) % cell_ids.size()]);
-  }
+  if (criteria.requires_cell_bids && directory_.get_active_ids().size() > max_round_size)
+    std::ranges::for_each(list_cell_bidders(criteria.shard_id), ensure_bid);
   return is_fresh;
+}
+
+// The monitors stand in for a cell that has failed.
+std::vector<ServerId> BidBook::list_cell_bidders(ShardId shard_id) const {
+  std::vector<ServerId> server_ids;
+  for (const std::vector<ServerId>* ids :
+       {&directory_.get_cell_ids(shard_id),
+        &directory_.get_monitor_ids(directory_.get_shard_locations(shard_id).position.column_index)}) {
+    if (server_ids.size() >= min_cell_size / 2) break;
+    for (size_t offset = 0; offset < ids->size() && server_ids.size() < min_cell_size; ++offset)
+      server_ids.push_back((*ids)[(round_ + offset) % ids->size()]);
+  }
+  return server_ids;
 }
 
 bool BidBook::expire_old_bids() {
@@ -71,7 +86,9 @@ void BidBook::open_round() {
   closed_round_.reset();
   asked_ids_.clear();
   ++context_.counters[ControlCounter::bid_rounds];
-  for (const ServerId server_id : sample_members()) request_bid(server_id);
+  const std::vector<ServerId> sample = sample_members();
+  sampled_ids_ = {sample.begin(), sample.end()};
+  for (const ServerId server_id : sample) request_bid(server_id);
 }
 
 std::vector<ServerId> BidBook::sample_members() const {
@@ -106,7 +123,9 @@ void BidBook::close_round() {
 
 void BidBook::handle_bid(ServerId sender, const control::Bid& bid) {
   if (bid.round() != round_) return;
-  bids_.insert_or_assign(sender, Entry{bid});
+  bids_.insert_or_assign(sender, Entry{.bid = bid,
+                                       .is_sampled = sampled_ids_.contains(sender) ||
+                                                     directory_.get_active_ids().size() <= max_round_size});
   admission_limits_.clear();
   silent_ids_.erase(sender);
   if (awaited_ids_.erase(sender) > 0 && awaited_ids_.empty()) close_round();
@@ -123,6 +142,11 @@ std::variant<ServerId, RefusalReason> BidBook::select_winner(const AuctionCriter
   RefusalReason reason = bids_.empty() ? RefusalReason::timeout : RefusalReason::server_full;
   const ShardLocations& shard = directory_.get_shard_locations(criteria.shard_id);
   const std::vector<RingLoad> ring_loads = sum_ring_loads(criteria);
+  // A stall is reported only while the shard works for another server.
+  const bool is_shard_served =
+      criteria.kind == AuctionKind::stall || std::ranges::any_of(bids_, [&](const auto& entry) {
+        return lists_shard(entry.second.bid.shard_ids(), criteria.shard_id);
+      });
   ranking_ = {};
   for (const auto& [server_id, entry] : bids_) {
     const control::Bid& bid = entry.bid;
@@ -130,16 +154,19 @@ std::variant<ServerId, RefusalReason> BidBook::select_winner(const AuctionCriter
     const uint32_t max_bundles = is_fallback ? bid.max_fallback_bundles() : bid.max_bundles();
     const uint32_t limit = criteria.kind == AuctionKind::join ? get_admission_limit(server_id) : max_bundles;
     if (bid.bundle_count() + entry.award_count >= limit) continue;
-    if (!lists_shard(bid.shard_ids(), criteria.shard_id) ||
-        !directory_.is_active(server_id, Incarnation{bid.incarnation()})) {
+    const bool may_reach_shard =
+        lists_shard(bid.shard_ids(), criteria.shard_id) || (is_shard_served && lacks_trunk(bid, criteria.shard_id));
+    if (!may_reach_shard || !directory_.is_active(server_id, Incarnation{bid.incarnation()})) {
       if (reason == RefusalReason::server_full) reason = RefusalReason::no_gateway;
     } else if (std::ranges::count(declined_ids, server_id) > 0) {
       reason = RefusalReason::timeout;
     } else {
       const auto channel_count = static_cast<double>(std::ranges::count(criteria.ingress_ids, server_id));
       const Member& member = *directory_.find_member(server_id);
-      const bool is_crowded =
-          member.position.has_several_cells() && exceeds_share(entry, ring_loads[member.position.ring_index], criteria);
+      // All coordinators award a server's orphans at the same time.
+      const bool is_crowded = (criteria.kind == AuctionKind::orphan && !entry.is_sampled) ||
+                              (member.position.has_several_cells() &&
+                               exceeds_share(entry, ring_loads[member.position.ring_index], criteria));
       const OwnerRank rank =
           rank_owner({.location = member.location,
                       .seed = bid.seed(),

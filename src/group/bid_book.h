@@ -33,7 +33,7 @@ struct AuctionCriteria {
   ServerId required_id{};
   // No server of a lower seed can win.
   uint32_t min_seed = 0;
-  // A round that only samples the members must also ask a few of the shard's cell.
+  // A round that only samples the members must also ask a few that have trunks for the shard.
   bool requires_cell_bids = false;
 
   [[nodiscard]] bool is_planned() const { return kind == AuctionKind::planned_move || kind == AuctionKind::separation; }
@@ -81,6 +81,8 @@ class BidBook {
   struct Entry {
     control::Bid bid;
     uint32_t award_count = 0;
+    // Otherwise all auctioneers may have asked this server, and not only a sample's share of them.
+    bool is_sampled = true;
   };
 
   struct RingLoad {
@@ -92,6 +94,7 @@ class BidBook {
   void request_bid(ServerId server_id);
   void close_round();
   [[nodiscard]] std::vector<ServerId> sample_members() const;
+  [[nodiscard]] std::vector<ServerId> list_cell_bidders(ShardId shard_id) const;
   [[nodiscard]] double count_auctioneers(bool is_planned) const;
   // Returns the sums of the bids, by ServerPosition::ring_index.
   [[nodiscard]] std::vector<RingLoad> sum_ring_loads(const AuctionCriteria& criteria) const;
@@ -106,6 +109,7 @@ class BidBook {
   std::optional<uint64_t> closed_round_;
   TimePoint close_time_ = distant_past;
   TimePoint round_deadline_ = no_deadline;
+  std::set<ServerId> sampled_ids_;
   std::set<ServerId> asked_ids_;
   std::set<ServerId> awaited_ids_;
   // Members that missed a round. Later rounds ask them but do not wait for them.

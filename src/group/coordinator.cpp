@@ -180,7 +180,7 @@ std::optional<AuctionCriteria> Coordinator::make_criteria(const Entry& entry,
   } else if (std::ranges::any_of(requests, &SiteRequest::is_resumption)) {
     criteria.kind = AuctionKind::resumption;
   }
-  criteria.requires_cell_bids = criteria.kind == AuctionKind::join || criteria.kind == AuctionKind::resumption;
+  criteria.requires_cell_bids = criteria.kind != AuctionKind::stall;
   return criteria;
 }
 

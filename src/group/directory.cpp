@@ -5,11 +5,10 @@
 #include "group/admission_limits.h"
 #include "group/seed_bid.h"
 #include "ledger/keys.h"
-#include "ledger/shard_layout.h"
 
 namespace stackbond {
 
-Directory::Directory(ControlContext& context) {
+Directory::Directory(ControlContext& context) : self_id_(context.self_id) {
   context.start_watch(std::string(group_prefix), [this](const WatchUpdate& update) { handle_update(update); });
   context.start_watch(std::string(pool_prefix),
                       [this](const WatchUpdate& update) { settings_.apply_update(pool_prefix, update); });
@@ -62,7 +61,15 @@ void Directory::handle_update(const WatchUpdate& update) {
       gateway_records_.erase(GatewayId(*id));
     }
   }
-  update_positions();
+  const auto has_changed = [&](std::string_view prefix) {
+    return update.is_snapshot ||
+           std::ranges::any_of(update.entries, [&](const KeyValue& entry) { return entry.key.starts_with(prefix); });
+  };
+  if (has_changed(gateway_prefix)) update_gateway_threads();
+  if (has_changed(member_prefix)) update_server_positions();
+  if (has_changed(gateway_prefix) || has_changed(shard_prefix))
+    shard_locations_ = locate_shards(shard_records_, gateway_records_);
+  cell_ids_.clear();
   active_ids_.clear();
   std::vector<ZoneShare> bidders;
   for (const auto& [server_id, member] : members_) {
@@ -75,40 +82,61 @@ void Directory::handle_update(const WatchUpdate& update) {
   has_changed_ = true;
 }
 
-void Directory::update_positions() {
-  shard_locations_ = locate_shards(shard_records_, gateway_records_);
+void Directory::update_gateway_threads() {
+  gateway_threads_.clear();
+  monitor_ids_.clear();
+  std::vector<uint32_t> thread_counts;
+  for (const auto& [gateway_id, record] : gateway_records_) {
+    thread_counts.push_back(record.thread_count());
+    const std::optional<SocketAddress> address = SocketAddress::parse(record.trunk_address());
+    const uint32_t thread_count = address ? std::clamp(record.thread_count(), 1U, max_gateway_thread_count) : 0;
+    for (uint32_t index = 0; index < thread_count; ++index)
+      gateway_threads_[gateway_id].push_back(get_thread_address(*address, index));
+  }
+  column_count_ = count_columns(thread_counts);
+}
+
+void Directory::update_server_positions() {
+  monitor_ids_.clear();
   std::map<ServerId, const ledger::MemberRecord*> records;
   for (const auto& [server_id, member] : members_) records[server_id] = &member.record;
   for (const auto& [server_id, position] : compute_server_positions(records))
     members_.at(server_id).position = position;
-  cell_ids_.clear();
+}
+
+GatewayId Directory::get_standby_id(ShardId shard_id) const {
+  const auto entry = shard_records_.find(shard_id);
+  return entry == shard_records_.end() ? GatewayId{} : static_cast<GatewayId>(entry->second.standby_id());
+}
+
+bool Directory::is_in_cell(ServerId server_id, ShardId shard_id) const {
+  const Member* member = find_member(server_id);
+  const ShardLocations& shard = get_shard_locations(shard_id);
+  return member != nullptr && member->seed && member->location.zone == shard.holder.zone &&
+         get_cell_distance(member->position, shard.position) == 0;
 }
 
 const std::vector<ServerId>& Directory::get_cell_ids(ShardId shard_id) const {
   const auto [entry, is_new] = cell_ids_.try_emplace(shard_id);
-  if (!is_new) return entry->second;
-  const ShardLocations& shard = get_shard_locations(shard_id);
-  for (const auto& [server_id, member] : members_) {
-    if (member.is_active() && member.seed && member.location.zone == shard.holder.zone &&
-        get_cell_distance(member.position, shard.position) == 0) {
-      entry->second.push_back(server_id);
-    }
+  if (is_new) {
+    std::ranges::copy_if(active_ids_, std::back_inserter(entry->second),
+                         [&](ServerId server_id) { return is_in_cell(server_id, shard_id); });
   }
   return entry->second;
 }
 
-const ShardLocations& Directory::get_shard_locations(ShardId shard_id) const {
-  return find_shard_locations(shard_locations_, shard_id);
+const std::vector<ServerId>& Directory::get_monitor_ids(uint32_t column_index) const {
+  const auto [entry, is_new] = monitor_ids_.try_emplace(column_index);
+  if (!is_new) return entry->second;
+  std::map<ServerId, std::string> zones;
+  for (const auto& [server_id, member] : members_) {
+    if (member.is_active() || server_id == self_id_) zones[server_id] = member.location.zone;
+  }
+  return entry->second = select_monitors(zones, column_index, column_count_);
 }
 
-std::set<SocketAddress> Directory::list_gateway_threads() const {
-  std::set<SocketAddress> addresses;
-  for (const auto& [gateway_id, record] : gateway_records_) {
-    const std::optional<SocketAddress> address = SocketAddress::parse(record.trunk_address());
-    const uint32_t thread_count = address ? std::clamp(record.thread_count(), 1U, max_gateway_thread_count) : 0;
-    for (uint32_t index = 0; index < thread_count; ++index) addresses.insert(get_thread_address(*address, index));
-  }
-  return addresses;
+const ShardLocations& Directory::get_shard_locations(ShardId shard_id) const {
+  return find_shard_locations(shard_locations_, shard_id);
 }
 
 void Directory::apply_profiles(const WatchUpdate& update) {

@@ -11,6 +11,7 @@
 #include "ledger/profile_table.h"
 #include "ledger/records.pb.h"
 #include "ledger/settings_copy.h"
+#include "ledger/shard_layout.h"
 #include "wire/outage_policy.h"
 
 namespace stackbond {
@@ -51,10 +52,20 @@ class Directory {
   // Returns the trunk address of each shard's holder.
   [[nodiscard]] const std::map<ShardId, SocketAddress>& get_shard_addresses() const { return shard_addresses_; }
   [[nodiscard]] const ShardLocations& get_shard_locations(ShardId shard_id) const;
-  // Returns the active servers of the shard's cell in its holder's zone, without the forward-only ones.
+  [[nodiscard]] GatewayId get_standby_id(ShardId shard_id) const;
+  // Only the holder's zone counts, and no forward-only server.
+  [[nodiscard]] bool is_in_cell(ServerId server_id, ShardId shard_id) const;
+  // Returns the active servers for which that holds.
   [[nodiscard]] const std::vector<ServerId>& get_cell_ids(ShardId shard_id) const;
   // Returns the address of each thread of each registered gateway.
-  [[nodiscard]] std::set<SocketAddress> list_gateway_threads() const;
+  [[nodiscard]] const std::map<GatewayId, std::vector<SocketAddress>>& get_gateway_threads() const {
+    return gateway_threads_;
+  }
+  [[nodiscard]] uint32_t get_column_count() const { return column_count_; }
+  // Returns whether the group is so small that every worker monitors every gateway thread.
+  [[nodiscard]] bool has_full_mesh() const { return members_.size() <= max_monitor_count; }
+  // They are selected from the active servers and this one.
+  [[nodiscard]] const std::vector<ServerId>& get_monitor_ids(uint32_t column_index) const;
   // Returns the number of members, evicted or not, that are not forward-only.
   [[nodiscard]] size_t get_bidder_count() const { return bidder_count_; }
   // Returns how many of those one failure can take away.
@@ -81,11 +92,13 @@ class Directory {
  private:
   void handle_update(const WatchUpdate& update);
   void apply_member(ServerId server_id, const KeyValue& entry);
-  void update_positions();
+  void update_gateway_threads();
+  void update_server_positions();
   void apply_maintenance(const KeyValue& entry);
   void apply_profiles(const WatchUpdate& update);
   void apply_shard(ShardId shard_id, const KeyValue& entry);
 
+  ServerId self_id_;
   std::map<ServerId, Member> members_;
   std::vector<ServerId> active_ids_;
   std::map<ShardId, SocketAddress> shard_addresses_;
@@ -93,7 +106,10 @@ class Directory {
   std::map<GatewayId, ledger::GatewayRecord> gateway_records_;
   // Derived from the two maps above.
   std::map<ShardId, ShardLocations> shard_locations_;
-  // Filled on demand.
+  std::map<GatewayId, std::vector<SocketAddress>> gateway_threads_;
+  uint32_t column_count_ = 1;
+  // Both are filled on demand.
+  mutable std::map<uint32_t, std::vector<ServerId>> monitor_ids_;
   mutable std::map<ShardId, std::vector<ServerId>> cell_ids_;
   std::set<ServerId> drained_ids_;
   Rebalance rebalance_;

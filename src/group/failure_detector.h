@@ -30,6 +30,7 @@ class FailureDetector {
   void handle_heartbeat_response(ServerId sender, const control::HeartbeatResponse& response);
   void handle_liveness_report(ServerId sender, const control::LivenessReport& report);
   TimePoint poll();
+  void send_heartbeat(ServerId server_id);
   // Returns whether more than half of the monitored members are silent.
   [[nodiscard]] bool has_silent_majority() const;
   // Requires that this server is evicted. It is true if the group has no member.
@@ -58,7 +59,6 @@ class FailureDetector {
     TimePoint answered_time = distant_past;
   };
 
-  void send_heartbeat(ServerId server_id);
   void survey_members();
   // Returns null unless the survey includes this incarnation.
   [[nodiscard]] const SurveyedMember* find_surveyed_member(ServerId server_id) const;

@@ -10,7 +10,7 @@
 #include "base/address.h"
 #include "base/counters.h"
 #include "base/ids.h"
-#include "group/cells.h"
+#include "ledger/cells.h"
 #include "ledger/records.pb.h"
 
 namespace stackbond {

@@ -24,6 +24,7 @@ Coordinators rank_coordinators(PartitionIndex index, const std::vector<ServerId>
 }  // namespace
 
 void PartitionCache::handle_directory_change() {
+  if (std::exchange(ranked_ids_, directory_.get_active_ids()) == directory_.get_active_ids()) return;
   for (PartitionIndex index = 0; index < partition_count; ++index) {
     const Coordinators& coordinators = coordinators_[index] = rank_coordinators(index, directory_.get_active_ids());
     const bool is_coordinator = coordinators[0] == context_.self_id || coordinators[1] == context_.self_id;

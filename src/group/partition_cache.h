@@ -50,6 +50,8 @@ class PartitionCache {
   ControlContext& context_;
   const Directory& directory_;
   RecordHandler handle_record_change_;
+  // The servers from which `coordinators_` was computed.
+  std::vector<ServerId> ranked_ids_;
   std::array<Coordinators, partition_count> coordinators_{};
   std::map<PartitionIndex, Partition> partitions_;
   uint64_t last_generation_ = 0;

@@ -18,6 +18,10 @@ inline constexpr uint16_t thread_port_offset = 100;
 inline constexpr uint32_t default_gateway_bundle_count = (1 << 19) - 1;
 inline constexpr uint32_t max_gateway_bundle_count = (1 << 22) - 1;
 
+constexpr uint32_t get_thread_index(ShardId shard_id, uint32_t thread_count) {
+  return to_underlying(shard_id) % thread_count;
+}
+
 // Returns where a gateway's thread accepts trunks and standbys.
 inline SocketAddress get_thread_address(const SocketAddress& trunk_address, uint32_t thread_index) {
   const uint32_t offset = thread_index == 0 ? 0 : thread_port_offset + thread_index;

@@ -30,12 +30,6 @@ constexpr LinkAccess record_access = std::is_same_v<Record, trunk::DownstreamPac
 
 }  // namespace
 
-void BundleTable::set_trunk_addresses(const std::map<ShardId, SocketAddress>& shard_addresses,
-                                      const std::set<SocketAddress>& thread_addresses) {
-  trunks_.set_thread_addresses(thread_addresses);
-  for (const auto& [shard_id, address] : shard_addresses) trunks_.set_address(shard_id, address);
-}
-
 void BundleTable::schedule_ingress_check(TimePoint now) {
   ingress_check_time_ = std::min(ingress_check_time_, now + ingress_check_delay);
 }
@@ -82,7 +76,7 @@ void BundleTable::start_speed_step(BundleId bundle_id, const SpeedStep& step, Ti
 
 void BundleTable::install_bundle(const InstallBundle& installation, TimePoint now) {
   // The server bids only for the shards that all of its workers have reported.
-  TrunkClient& trunk = trunks_.get_client(installation.shard_id);
+  TrunkClient& trunk = trunks_.add_user(installation.shard_id);
   if (free_slots_.empty()) {
     free_slots_.push_back(static_cast<SlotIndex>(slots_.size()));
     slots_.emplace_back();
@@ -111,10 +105,15 @@ void BundleTable::remove_bundle(BundleId bundle_id) {
 }
 
 void BundleTable::report_final_account(trunk::FinalAccount record) {
-  if (record.account.empty()) return;
+  if (record.account.empty()) return trunks_.remove_user(record.shard_id);
   if (TrunkClient& trunk = trunks_.get_client(record.shard_id); trunk.is_connected()) trunk.send_record(record);
-  if (final_accounts_.size() == max_final_account_count) final_accounts_.pop_front();
+  if (final_accounts_.size() == max_final_account_count) drop_first_final_account();
   final_accounts_.push_back({std::move(record)});
+}
+
+void BundleTable::drop_first_final_account() {
+  trunks_.remove_user(final_accounts_.front().record.shard_id);
+  final_accounts_.pop_front();
 }
 
 [[gnu::always_inline]] inline std::optional<BundleTable::SlotIndex> BundleTable::find_slot(BundleId bundle_id) const {
@@ -193,9 +192,11 @@ void BundleTable::expire_final_accounts(TimePoint now) {
     entry->expiry_time = now + final_account_retention_time;
   while (!final_accounts_.empty() && final_accounts_.front().expiry_time <= now) {
     FinalAccount& entry = final_accounts_.front();
-    if (entry.is_resent || !trunks_.get_client(entry.record.shard_id).is_reachable())
-      final_accounts_.push_back({std::move(entry.record), now + final_account_retention_time});
-    final_accounts_.pop_front();
+    if (entry.is_resent || !trunks_.get_client(entry.record.shard_id).is_reachable()) {
+      trunks_.add_user(entry.record.shard_id);
+      final_accounts_.push_back({entry.record, now + final_account_retention_time});
+    }
+    drop_first_final_account();
   }
 }
 

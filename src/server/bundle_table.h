@@ -21,8 +21,7 @@ class BundleTable {
         counters_(counters),
         trunks_(environment_.options.group_key, streams, environment_.random, make_trunk_callbacks()) {}
 
-  void set_trunk_addresses(const std::map<ShardId, SocketAddress>& shard_addresses,
-                           const std::set<SocketAddress>& thread_addresses);
+  void set_trunk_routes(const TrunkRoutes& routes) { trunks_.set_routes(routes); }
   // Call it when the routes change. An idle channel would notice a failed ingress server only at its next keepalive.
   void schedule_ingress_check(TimePoint now);
   void set_outage_policy(std::optional<OutagePolicy> policy, TimePoint now);
@@ -48,6 +47,7 @@ class BundleTable {
   [[nodiscard]] bool has_due_bundles() const { return !due_slots_.empty(); }
 
   [[nodiscard]] std::vector<ShardId> get_reachable_shards() const;
+  [[nodiscard]] std::vector<ShardId> get_unattached_shards() const { return trunks_.list_unattached_shards(); }
   [[nodiscard]] std::vector<ShardId> get_late_shards() const { return trunks_.list_late_shards(); }
   [[nodiscard]] std::vector<ShardId> get_unleased_shards() const { return trunks_.list_unleased_shards(); }
 
@@ -74,7 +74,9 @@ class BundleTable {
   };
 
   TrunkSet::Callbacks make_trunk_callbacks();
+  // The account takes the place of its bundle as a user of the trunk.
   void report_final_account(trunk::FinalAccount record);
+  void drop_first_final_account();
   void expire_final_accounts(TimePoint now);
   // Returns the bundles of `shard_id`, or all, in identifier order.
   std::vector<OwnedBundle*> list_bundles(std::optional<ShardId> shard_id);

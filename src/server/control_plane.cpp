@@ -73,7 +73,8 @@ class ControlPlane::Impl {
         change_notifier_(context_, directory_, cache_, messenger_),
         drain_(context_, directory_, membership_, environment.store),
         health_(options),
-        trunks_(context_, directory_, cache_, messenger_, ownership_),
+        trunks_(context_, directory_, cache_, messenger_, ownership_,
+                [this](ServerId server_id) { failure_detector_.send_heartbeat(server_id); }),
         demotion_(context_),
         mover_(
             {options, context_, directory_, messenger_, ownership_, health_, trunks_},
@@ -122,7 +123,7 @@ class ControlPlane::Impl {
     const bool has_directory_change = directory_.take_change();
     if (has_directory_change) failure_detector_.handle_directory_change();
     arbiter_.poll(health_.is_healthy(now),
-                  health_.get_reachable_shards().size() >= directory_.get_shard_addresses().size());
+                  health_.get_usable_shards().size() >= directory_.get_shard_addresses().size());
     TimePoint deadline = membership_.poll(health_.is_healthy(now) ? arbiter_.get_permit() : RegistrationPermit::none);
     if (has_directory_change) handle_directory_change();
     deadline = std::min({deadline, failure_detector_.poll(), ownership_.poll(), queries_.get_acceptor().poll(now)});
@@ -161,17 +162,18 @@ class ControlPlane::Impl {
   // their routes.
   [[nodiscard]] bool is_cut_off() const {
     const size_t leased_count = health_.count_leased_shards();
-    if (leased_count > 0 && 2 * leased_count >= directory_.get_shard_addresses().size()) return false;
+    if (leased_count > 0 &&
+        2 * leased_count + health_.get_unattached_shards().size() >= directory_.get_shard_addresses().size())
+      return false;
     // Silent peers show the isolation 1 s before the ledger does.
     if (failure_detector_.has_silent_majority()) return true;
     // A reachable holder without a lease tells a partition from failed gateways.
     return !context_.has_quorum() && (leased_count == 0 || leased_count < health_.get_reachable_shards().size());
   }
 
-  void handle_directory_change() {
+  void post_routes() {
     auto table = std::make_shared<RoutingTable>();
-    table->shard_addresses = directory_.get_shard_addresses();
-    table->gateway_threads = directory_.list_gateway_threads();
+    table->trunks = plan_trunk_routes(directory_, context_.self_id, options_.worker_count, searched_shard_ids_);
     table->outage_policy = directory_.get_outage_policy();
     table->profiles = directory_.get_profiles();
     for (const auto& [server_id, member] : directory_.get_members()) {
@@ -179,6 +181,23 @@ class ControlPlane::Impl {
                                  member.is_active()};
     }
     for (uint16_t index = 0; index < options_.worker_count; ++index) post_command_(index, UpdateRoutes{table});
+  }
+
+  // Without the ledger, this server does not learn which gateway has taken a shard over.
+  void update_searched_shards() {
+    std::set<ShardId> shard_ids;
+    if (!context_.has_quorum() && !directory_.has_full_mesh()) {
+      const std::set<ShardId> working_ids = health_.list_working_shards(/*includes_late_trunks=*/true);
+      for (const auto& [shard_id, address] : directory_.get_shard_addresses()) {
+        if (!working_ids.contains(shard_id) && !health_.get_unattached_shards().contains(shard_id))
+          shard_ids.insert(shard_id);
+      }
+    }
+    if (std::exchange(searched_shard_ids_, shard_ids) != shard_ids) post_routes();
+  }
+
+  void handle_directory_change() {
+    post_routes();
     cache_.handle_directory_change();
     coordinator_.handle_directory_change();
     mover_.handle_directory_change(membership_.get_incarnation());
@@ -279,7 +298,8 @@ class ControlPlane::Impl {
     bid.set_was_recently_evicted(membership_.was_recently_evicted());
     bid.set_is_overloaded(health_.is_overloaded(context_.now));
     for (const auto& [shard_id, address] : directory_.get_shard_addresses()) {
-      if (!trunks_.is_steady(shard_id)) bid.add_unsteady_shard_ids(to_underlying(shard_id));
+      if (!trunks_.is_steady(shard_id) && !health_.get_unattached_shards().contains(shard_id))
+        bid.add_unsteady_shard_ids(to_underlying(shard_id));
     }
     if (!can_own_bundles()) return bid;
     if (options_.seed_bid.get_value() && drain_.is_draining()) bid.set_max_fallback_bundles(options_.max_bundles);
@@ -302,7 +322,8 @@ class ControlPlane::Impl {
 
   void handle_event(uint16_t worker_index, WorkerStatus status) {
     health_.handle_worker_status(worker_index, std::move(status), context_.now);
-    ownership_.set_reachable_shards(health_.get_reachable_shards());
+    ownership_.set_reachable_shards(health_.get_usable_shards());
+    update_searched_shards();
     trunks_.handle_status(health_);
     demotion_.handle_measured_loss(health_.has_tunnel_loss());
     drain_.observe_thread_load(health_.get_worst_load(context_.now));
@@ -351,7 +372,7 @@ class ControlPlane::Impl {
   void fill_status(management::ServerStatus& status) const {
     status.set_is_member(membership_.is_established());
     for (const auto& [shard_id, address] : directory_.get_shard_addresses()) {
-      if (!health_.get_reachable_shards().contains(shard_id)) status.add_unreachable_shard_ids(to_underlying(shard_id));
+      if (!health_.get_usable_shards().contains(shard_id)) status.add_unreachable_shard_ids(to_underlying(shard_id));
     }
     status.set_reachable_shard_count(directory_.get_shard_addresses().size() - status.unreachable_shard_ids_size());
     status.set_is_draining(drain_.is_draining());
@@ -399,6 +420,7 @@ class ControlPlane::Impl {
   BundleMover mover_;
   LedgerIsolation ledger_isolation_;
   QueryService queries_;
+  std::set<ShardId> searched_shard_ids_;
   TokenBucket log_budget_{100ms, 50};
 };
 

@@ -22,20 +22,33 @@ void HealthMonitor::handle_worker_status(uint16_t worker_index, WorkerStatus sta
   constexpr WorkerCounter counter = WorkerCounter::site_datagrams_received;
   if (status.counters[counter] != workers_.at(worker_index).status.counters[counter]) last_ingress_time_ = now;
   if (status.load.is_overloaded) last_overload_time_ = now;
-  workers_.at(worker_index) = {std::move(status), now};
-  reachable_shards_.clear();
-  for (const ShardId shard_id : workers_[0].status.reachable_shards) {
-    const auto is_reached = [&](const WorkerState& worker) {
-      return std::ranges::count(worker.status.reachable_shards, shard_id) > 0;
-    };
-    if (std::ranges::all_of(workers_, is_reached)) reachable_shards_.insert(shard_id);
-  }
+  const WorkerStatus previous = std::exchange(workers_.at(worker_index), {std::move(status), now}).status;
+  const WorkerStatus& current = workers_[worker_index].status;
+  if (previous.reachable_shards != current.reachable_shards || previous.unattached_shards != current.unattached_shards)
+    classify_shards();
   arrival_loss_ = {.has_loss_from_only_peer = workers_.front().status.arrival_loss.has_loss_from_only_peer};
   // An overloaded server drops datagrams itself.
   if (!is_overloaded(now)) {
     for (const WorkerState& worker : workers_) arrival_loss_.sites += worker.status.arrival_loss.sites;
   }
   loss_.update(arrival_loss_, now);
+}
+
+void HealthMonitor::classify_shards() {
+  // How many workers reach each shard, and how many are not attached to it.
+  std::map<ShardId, std::pair<size_t, size_t>> counts;
+  for (const WorkerState& worker : workers_) {
+    for (const ShardId shard_id : worker.status.reachable_shards) ++counts[shard_id].first;
+    for (const ShardId shard_id : worker.status.unattached_shards) ++counts[shard_id].second;
+  }
+  reachable_shards_.clear();
+  unattached_shards_.clear();
+  for (const auto& [shard_id, count] : counts) {
+    if (count.first + count.second == workers_.size())
+      (count.first > 0 ? reachable_shards_ : unattached_shards_).insert(shard_id);
+  }
+  usable_shards_ = reachable_shards_;
+  if (!reachable_shards_.empty()) usable_shards_.insert(unattached_shards_.begin(), unattached_shards_.end());
 }
 
 void HealthMonitor::handle_peer_heartbeat(ServerId sender, const control::HeartbeatResponse& response, TimePoint now) {
@@ -76,7 +89,8 @@ std::set<ShardId> HealthMonitor::list_working_shards(bool includes_late_trunks) 
 size_t HealthMonitor::count_leased_shards() const {
   return std::ranges::count_if(reachable_shards_, [this](ShardId shard_id) {
     return std::ranges::any_of(workers_, [&](const WorkerState& worker) {
-      return std::ranges::count(worker.status.unleased_shards, shard_id) == 0;
+      return std::ranges::binary_search(worker.status.reachable_shards, shard_id) &&
+             std::ranges::count(worker.status.unleased_shards, shard_id) == 0;
     });
   });
 }

@@ -22,7 +22,11 @@ class HealthMonitor {
 
   // Returns whether every worker has made progress recently.
   [[nodiscard]] bool is_healthy(TimePoint now) const;
-  // Returns the shards whose holders every worker reaches.
+  // Returns the shards that no worker is attached to.
+  [[nodiscard]] const std::set<ShardId>& get_unattached_shards() const { return unattached_shards_; }
+  // Returns those and the reachable ones, or none if the latter are missing.
+  [[nodiscard]] const std::set<ShardId>& get_usable_shards() const { return usable_shards_; }
+  // Returns the shards whose holders every attached worker reaches.
   [[nodiscard]] const std::set<ShardId>& get_reachable_shards() const { return reachable_shards_; }
   // Returns those of them for which no worker's holder lacks its lease.
   [[nodiscard]] std::set<ShardId> list_working_shards(bool includes_late_trunks) const;
@@ -51,9 +55,13 @@ class HealthMonitor {
     TimePoint report_time = distant_past;
   };
 
+  void classify_shards();
+
   const ServerOptions& options_;
   std::vector<WorkerState> workers_;
   std::set<ShardId> reachable_shards_;
+  std::set<ShardId> unattached_shards_;
+  std::set<ShardId> usable_shards_;
   ArrivalLoss arrival_loss_;
   LossAttribution loss_;
   // When a peer last reported an overload.

@@ -72,7 +72,8 @@ bool Ownership::accept_award(ServerId auctioneer_id, const control::Award& award
   const uint32_t hard_limit = std::max(bid.max_bundles(), award.handover().empty() ? bid.max_fallback_bundles() : 0);
   const uint32_t admission_limit =
       std::min(bid.max_new_bundles(), award.max_new_bundles() == 0 ? UINT32_MAX : award.max_new_bundles());
-  if (is_disabled(record) || is_own_record || std::ranges::count(bid.shard_ids(), record.gateway_id()) == 0 ||
+  if (is_disabled(record) || is_own_record || bid.shard_ids().empty() ||
+      !environment_.reachable_shards.contains(ShardId(record.gateway_id())) ||
       get_bundle_count() >= (may_use_reserve ? hard_limit : admission_limit)) {
     return false;
   }

@@ -1,6 +1,7 @@
 #include "server/shard_witness.h"
 
 #include "ledger/keys.h"
+#include "ledger/shard_layout.h"
 
 namespace stackbond {
 namespace {
@@ -80,6 +81,7 @@ witness::Answer ShardWitness::grant_leases(const witness::Heartbeat& heartbeat, 
   witness::Answer answer{heartbeat.send_time};
   const auto get_age = [now](TimePoint time) { return static_cast<uint64_t>((now - time).count()); };
   for (const auto& [shard_id, shard] : shards_) {
+    if (get_thread_index(shard_id, std::max(heartbeat.thread_count, 1U)) != heartbeat.thread_index) continue;
     const bool is_silent = shard.grant_time <= now - timing::silence_timeout;
     if (shard.grant_time != now && !is_silent && std::ranges::count(refused_ids, shard_id) == 0) continue;
     answer.votes.push_back({shard_id, shard.tenure, get_age(shard.grant_time), get_age(shard.earlier_grant_time),

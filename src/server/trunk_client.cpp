@@ -33,6 +33,35 @@ void TrunkClient::release_records() {
   for (const Bytes& message : std::exchange(held_messages_, {}).messages) connection_->send_message(message);
 }
 
+void TrunkSet::set_routes(const TrunkRoutes& routes) {
+  monitored_addresses_ = routes.monitored_addresses;
+  is_full_mesh_ = routes.is_full_mesh;
+  for (const auto& [shard_id, route] : routes.shards) {
+    set_address(shard_id, route.holder_address);
+    TrunkClient& client = clients_.at(shard_id);
+    client.successor_addresses_ = route.successor_addresses;
+    client.is_permanent_ = route.is_permanent;
+    if (!client.is_used()) release_client(shard_id, client);
+    if (client.is_used() && client.was_unused_) has_attachable_client_ = true;
+  }
+}
+
+TrunkClient& TrunkSet::add_user(ShardId shard_id) {
+  TrunkClient& client = clients_.at(shard_id);
+  if (!client.is_used()) has_attachable_client_ = true;
+  ++client.user_count_;
+  return client;
+}
+
+// It has no term to end.
+void TrunkSet::release_client(ShardId shard_id, TrunkClient& client) {
+  end_holder_search(shard_id, client);
+  client.state_ = State::closed;
+  end_terms(shard_id, client);
+  client.was_unused_ = true;
+  client.unconnected_tick_count_ = 0;
+}
+
 void TrunkSet::set_address(ShardId shard_id, const SocketAddress& address) {
   TrunkClient& client = clients_[shard_id];
   if (std::exchange(client.address_, address) == address) return;
@@ -48,6 +77,14 @@ std::vector<ShardId> TrunkSet::list_reachable_shards() const {
   std::vector<ShardId> shard_ids;
   for (const auto& [shard_id, client] : clients_) {
     if (client.is_reachable()) shard_ids.push_back(shard_id);
+  }
+  return shard_ids;
+}
+
+std::vector<ShardId> TrunkSet::list_unattached_shards() const {
+  std::vector<ShardId> shard_ids;
+  for (const auto& [shard_id, client] : clients_) {
+    if (client.was_unused_ && !client.needs_holder_search()) shard_ids.push_back(shard_id);
   }
   return shard_ids;
 }
@@ -141,6 +178,7 @@ bool TrunkSet::handle_signal(TrunkConnection& connection, const trunk::Signal& s
       client.connection_ = &connection;
       client.state_ = State::open;
       client.unconnected_tick_count_ = 0;
+      client.was_unused_ = false;
       callbacks_.handle_connected(signal.shard_id);
       return true;
     case trunk::SignalKind::resume:
@@ -171,6 +209,7 @@ bool TrunkSet::handle_signal(TrunkConnection& connection, const trunk::Signal& s
     case trunk::SignalKind::padding:
     case trunk::SignalKind::progress:
     case trunk::SignalKind::starved:
+    case trunk::SignalKind::auxiliary:
       break;
   }
   return false;
@@ -195,6 +234,10 @@ void TrunkSet::handle_tick(TimePoint now) {
   next_tick_time_ = now + trunk::heartbeat_interval;
   has_attachable_client_ = true;
   for (auto& [shard_id, client] : clients_) {
+    if (!client.is_used()) {
+      release_client(shard_id, client);
+      continue;
+    }
     const bool is_detached = client.state_ == State::detached || client.state_ == State::resuming;
     if (is_detached && ++client.detached_tick_count_ > TrunkConnection::disconnect_tick_count) {
       end_terms(shard_id, client);
@@ -204,14 +247,25 @@ void TrunkSet::handle_tick(TimePoint now) {
     is_unleased || client.needs_holder_search() ? start_holder_search(shard_id, client)
                                                 : end_holder_search(shard_id, client);
   }
+  update_connections(now);
+}
+
+void TrunkSet::update_connections(TimePoint now) {
+  std::set<SocketAddress> addresses = monitored_addresses_;
+  std::set<SocketAddress> attached_addresses;
+  for (const auto& [shard_id, client] : clients_) {
+    if (!client.is_used()) continue;
+    addresses.insert(client.successor_addresses_.begin(), client.successor_addresses_.end());
+    attached_addresses.insert(client.connection_ != nullptr ? client.connection_->get_address() : client.address_);
+  }
   for (auto entry = connections_.begin(); entry != connections_.end();) {
+    const SocketAddress address = entry->first;
     TrunkConnection& connection = (entry++)->second;
-    const bool is_used =
-        thread_addresses_.contains(connection.get_address()) ||
-        std::ranges::any_of(clients_, [&](const auto& client) { return client.second.connection_ == &connection; });
+    connection.set_auxiliary(!is_full_mesh_ && !monitored_addresses_.contains(address));
+    const bool is_used = addresses.contains(address) || attached_addresses.contains(address);
     if (!is_used || !connection.handle_tick(now)) close_connection(connection);
   }
-  for (const SocketAddress& address : thread_addresses_) {
+  for (const SocketAddress& address : addresses) {
     connections_.try_emplace(address, address, group_key_, transport_, random_, now);
   }
 }
@@ -246,7 +300,7 @@ void TrunkSet::attach_clients(TimePoint now) {
     // A detached client waits until the ledger names the next holder.
     const bool is_resuming =
         client.state_ == State::detached && !client.is_address_stale_ && client.address_ != client.previous_address_;
-    if (client.state_ != State::closed && !is_resuming) continue;
+    if ((client.state_ != State::closed && !is_resuming) || !client.is_used()) continue;
     client.connection_ =
         &connections_.try_emplace(client.address_, client.address_, group_key_, transport_, random_, now).first->second;
     client.state_ = is_resuming ? State::resuming : State::opening;

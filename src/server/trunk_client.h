@@ -6,6 +6,7 @@
 
 #include "base/write_coalescer.h"
 #include "server/trunk_connection.h"
+#include "server/trunk_routes.h"
 
 namespace stackbond {
 
@@ -63,22 +64,28 @@ class TrunkClient {
     void send_message(ByteView message) { byte_count += messages.emplace_back(message.begin(), message.end()).size(); }
   };
 
+  [[nodiscard]] bool is_used() const { return is_permanent_ || user_count_ > 0; }
   [[nodiscard]] bool needs_holder_search() const;
   void release_records();
 
   State state_ = State::closed;
+  bool is_permanent_ = true;
+  // It has been unused since it was last connected.
+  bool was_unused_ = false;
+  uint32_t user_count_ = 0;
   // Only while `open`: a suspected gateway has answered, and the held records are not yet released.
   bool is_awaiting_lease_ = false;
   uint32_t release_count_ = 0;
   // Null while `closed` or `detached`.
   TrunkConnection* connection_ = nullptr;
   trunk::Token token_{};
-  // While no reachable holder with a lease serves this client, a search asks all other gateway threads for the shard.
+  // While no reachable holder with a lease serves this client, a search asks for the shard over all other trunks.
   std::optional<trunk::Token> search_token_;
   std::set<StreamId> searched_stream_ids_;
   // Of the shard's holder, and of the one that has detached this client.
   SocketAddress address_;
   SocketAddress previous_address_;
+  std::vector<SocketAddress> successor_addresses_;
   // A search has found another holder since the ledger last changed `address_`.
   bool is_address_stale_ = false;
   // Since the `detach` signal.
@@ -89,7 +96,8 @@ class TrunkClient {
   HeldMessages held_messages_;
 };
 
-// The trunks of one worker: one connection to each gateway thread. It reconnects by itself.
+// The trunks of one worker: one connection to each gateway thread that it monitors, or whose shard it uses. It
+// reconnects by itself.
 class TrunkSet {
  public:
   struct Callbacks {
@@ -105,12 +113,16 @@ class TrunkSet {
   TrunkSet(const GroupKeyring& group_key, StreamTransport& transport, RandomSource& random, Callbacks callbacks)
       : group_key_(group_key), transport_(transport), random_(random), callbacks_(std::move(callbacks)) {}
 
-  // A thread without a shard needs its trunks too, to tell whether it could serve one.
-  void set_thread_addresses(const std::set<SocketAddress>& addresses) { thread_addresses_ = addresses; }
+  void set_routes(const TrunkRoutes& routes);
   void set_address(ShardId shard_id, const SocketAddress& address);
   // Requires an earlier set_address(). A client is never removed.
   TrunkClient& get_client(ShardId shard_id) { return clients_.at(shard_id); }
+  // A client with a user attaches to its shard, even if that is not permanent.
+  TrunkClient& add_user(ShardId shard_id);
+  void remove_user(ShardId shard_id) { --clients_.at(shard_id).user_count_; }
   [[nodiscard]] std::vector<ShardId> list_reachable_shards() const;
+  // Returns the shards that are unused, or whose first attachment since then is not yet late.
+  [[nodiscard]] std::vector<ShardId> list_unattached_shards() const;
   [[nodiscard]] std::vector<ShardId> list_late_shards() const;
   [[nodiscard]] std::vector<ShardId> list_unleased_shards() const;
 
@@ -132,6 +144,8 @@ class TrunkSet {
   bool handle_signal(TrunkConnection& connection, const trunk::Signal& signal);
   void release_leased_clients(const TrunkConnection& connection);
   void handle_tick(TimePoint now);
+  void release_client(ShardId shard_id, TrunkClient& client);
+  void update_connections(TimePoint now);
   void start_holder_search(ShardId shard_id, TrunkClient& client);
   void end_holder_search(ShardId shard_id, TrunkClient& client, const TrunkConnection* holder_connection = nullptr);
   void attach_clients(TimePoint now);
@@ -144,7 +158,8 @@ class TrunkSet {
   RandomSource& random_;
   Callbacks callbacks_;
   std::map<ShardId, TrunkClient> clients_;
-  std::set<SocketAddress> thread_addresses_;
+  std::set<SocketAddress> monitored_addresses_;
+  bool is_full_mesh_ = true;
   std::map<SocketAddress, TrunkConnection> connections_;
   // A write costs system calls at both ends.
   WriteCoalescer<StreamId> pending_connections_{{.write_interval = 1ms, .max_delay = 3500us}};

@@ -86,6 +86,11 @@ void TrunkConnection::send_message(ByteView message) {
   stream_.send_message(message);
 }
 
+void TrunkConnection::set_auxiliary(bool is_auxiliary) {
+  if (std::exchange(is_auxiliary_, is_auxiliary) != is_auxiliary)
+    send_message(trunk::encode_signal({trunk::SignalKind::auxiliary, {}, trunk::Token{is_auxiliary ? 1U : 0U}}));
+}
+
 bool TrunkConnection::take_flush_request() {
   backlog_size_ = transport_.get_backlog_size(stream_id_);
   const bool has_output = !writer_.empty() || handled_bytes_ - credited_bytes_ >= min_credit_bytes;

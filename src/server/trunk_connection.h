@@ -42,6 +42,7 @@ class TrunkConnection {
   }
   // The message follows the earlier records.
   void send_message(ByteView message);
+  void set_auxiliary(bool is_auxiliary);
   // Returns true once after each flush_records(), as soon as there is something to send.
   bool take_flush_request();
   void flush_records(TimePoint now);
@@ -77,6 +78,7 @@ class TrunkConnection {
   bool has_been_idle_ = false;
   bool is_handling_data_ = false;
   bool is_established_ = false;
+  bool is_auxiliary_ = false;
   bool is_starved_ = false;
   bool is_suspected_ = false;
   bool is_lease_report_stale_ = false;

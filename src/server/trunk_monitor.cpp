@@ -14,6 +14,8 @@ constexpr int stalled_time_decay_divisor = 4;
 // The control path may lose as much as the trunk does.
 constexpr Duration owner_report_interval = 2 * timing::heartbeat_interval;
 constexpr Duration peer_report_lifetime = 4 * timing::heartbeat_interval;
+// Each monitor is asked once in that time.
+constexpr size_t monitors_per_query = max_monitor_count / (peer_report_lifetime / timing::heartbeat_interval);
 
 static_assert(owner_report_interval <= timing::stall_report_interval);
 static_assert(peer_report_lifetime + 4 * timing::heartbeat_interval < max_stalled_time,
@@ -29,9 +31,14 @@ void TrunkMonitor::handle_status(const HealthMonitor& health) {
   // A pause of this server does not count.
   const Duration elapsed = std::min(now - std::exchange(last_status_time_, now), 2 * timing::heartbeat_interval);
   const Duration limit = max_stalled_time + context_.overload_extension;
-  std::erase_if(trunks_, [this](const auto& entry) { return !directory_.get_shard_addresses().contains(entry.first); });
+  const std::set<ShardId>& unattached_ids = health.get_unattached_shards();
+  std::erase_if(trunks_, [&](const auto& entry) {
+    return !directory_.get_shard_addresses().contains(entry.first) || unattached_ids.contains(entry.first);
+  });
   std::set<ShardId> stalled_ids;
+  std::set<uint32_t> late_column_indexes;
   for (const auto& [shard_id, address] : directory_.get_shard_addresses()) {
+    if (unattached_ids.contains(shard_id)) continue;
     Trunk& trunk = trunks_[shard_id];
     const bool is_working = working_ids.contains(shard_id);
     const Duration change = is_working ? -elapsed / stalled_time_decay_divisor : elapsed;
@@ -39,11 +46,30 @@ void TrunkMonitor::handle_status(const HealthMonitor& health) {
     if (health.has_tunnel_loss()) stalled_ids.insert(shard_id);
     if (is_working) continue;
     trunk.last_failure_time = now;
+    if (trunk.stalled_time >= limit - peer_report_lifetime)
+      late_column_indexes.insert(directory_.get_shard_locations(shard_id).position.column_index);
     if (trunk.stalled_time == limit && now - trunk.peer_report_time < peer_report_lifetime)
       stalled_ids.insert(shard_id);
   }
+  if (!late_column_indexes.empty()) query_monitors(late_column_indexes);
   if (!stalled_ids.empty() && !health.is_overloaded(now) && now - last_report_time_ >= owner_report_interval)
     send_reports(stalled_ids);
+}
+
+// The peers that get this server's heartbeats anyway may have no trunks for its shards.
+void TrunkMonitor::query_monitors(const std::set<uint32_t>& column_indexes) {
+  if (directory_.has_full_mesh() || ownership_.get_bundle_count() == 0 ||
+      context_.now - last_query_time_ < timing::heartbeat_interval / 2) {
+    return;
+  }
+  last_query_time_ = context_.now;
+  for (size_t count = 0; count < monitors_per_query; ++count, ++query_count_) {
+    for (const uint32_t column_index : column_indexes) {
+      const std::vector<ServerId>& monitor_ids = directory_.get_monitor_ids(column_index);
+      const ServerId monitor_id = monitor_ids[query_count_ % monitor_ids.size()];
+      if (monitor_id != context_.self_id) send_heartbeat_(monitor_id);
+    }
+  }
 }
 
 void TrunkMonitor::handle_peer_heartbeat(const control::HeartbeatResponse& response) {

@@ -15,8 +15,13 @@ namespace stackbond {
 class TrunkMonitor {
  public:
   TrunkMonitor(ControlContext& context, const Directory& directory, const PartitionCache& cache, Messenger& messenger,
-               const Ownership& ownership)
-      : context_(context), directory_(directory), cache_(cache), messenger_(messenger), ownership_(ownership) {}
+               const Ownership& ownership, std::function<void(ServerId)> send_heartbeat)
+      : context_(context),
+        directory_(directory),
+        cache_(cache),
+        messenger_(messenger),
+        ownership_(ownership),
+        send_heartbeat_(std::move(send_heartbeat)) {}
 
   // Call it with each status report of a worker.
   void handle_status(const HealthMonitor& health);
@@ -37,6 +42,7 @@ class TrunkMonitor {
     TimePoint peer_report_time = distant_past;
   };
 
+  void query_monitors(const std::set<uint32_t>& column_indexes);
   void send_reports(const std::set<ShardId>& stalled_ids);
 
   ControlContext& context_;
@@ -44,8 +50,12 @@ class TrunkMonitor {
   const PartitionCache& cache_;
   Messenger& messenger_;
   const Ownership& ownership_;
+  std::function<void(ServerId)> send_heartbeat_;
+  // Without the unattached shards.
   std::map<ShardId, Trunk> trunks_;
   TimePoint last_status_time_ = distant_past;
+  TimePoint last_query_time_ = distant_past;
+  size_t query_count_ = 0;
   TimePoint last_report_time_ = distant_past;
   TimePoint peer_overload_time_ = distant_past;
 };

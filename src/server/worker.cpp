@@ -82,7 +82,7 @@ class Worker::Impl {
 
   void handle_command(const UpdateRoutes& command, TimePoint now) {
     transport_.set_routes(*command.table);
-    bundles_.set_trunk_addresses(command.table->shard_addresses, command.table->gateway_threads);
+    bundles_.set_trunk_routes(command.table->trunks.at(worker_index_));
     bundles_.schedule_ingress_check(now);
     bundles_.set_outage_policy(command.table->outage_policy, now);
     bundles_.set_profiles(command.table->profiles);
@@ -311,6 +311,7 @@ class Worker::Impl {
     status_.load = load_meter_.get_load();
     if (bundles_.is_limiting()) status_.load.is_overloaded = true;
     status_.reachable_shards = bundles_.get_reachable_shards();
+    status_.unattached_shards = bundles_.get_unattached_shards();
     status_.late_shards = bundles_.get_late_shards();
     status_.unleased_shards = bundles_.get_unleased_shards();
     if (now >= next_silence_check_time_) {

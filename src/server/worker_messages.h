@@ -16,6 +16,7 @@
 #include "ledger/profile_table.h"
 #include "ledger/site_log.h"
 #include "server/loss_attribution.h"
+#include "server/trunk_routes.h"
 #include "wire/management.pb.h"
 #include "wire/outage_policy.h"
 #include "wire/reasons.h"
@@ -35,8 +36,8 @@ struct RoutingTable {
   };
 
   std::map<ServerId, Peer> peers;
-  std::map<ShardId, SocketAddress> shard_addresses;
-  std::set<SocketAddress> gateway_threads;
+  // By worker.
+  std::vector<TrunkRoutes> trunks;
   // For the sites.
   std::optional<OutagePolicy> outage_policy;
   std::shared_ptr<const ProfileTable> profiles;
@@ -128,7 +129,10 @@ STACKBOND_NAMED_ENUM(WorkerCounter, site_datagrams_received, datagrams_forwarded
 
 // Sent periodically. It also proves that the worker makes progress.
 struct WorkerStatus {
+  // These two are in ascending order.
   std::vector<ShardId> reachable_shards;
+  // The worker has no reason to doubt that it could reach them.
+  std::vector<ShardId> unattached_shards;
   // Their trunks delay packets by over timing::progress_timeout.
   std::vector<ShardId> late_shards;
   // Their holders report an expired lease.

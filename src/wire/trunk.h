@@ -33,7 +33,9 @@ enum class Token : uint64_t {};
 // progress From the gateway: the owner's records arrive, while its heartbeat waits behind them. With a shard and
 //          the token of its attachment, it precedes the answer to a heartbeat while that shard's lease has expired.
 // starved  Answers a heartbeat while the trunk is too slow to give each bundle's queue a turn.
-STACKBOND_NAMED_ENUM(SignalKind, open, resume, suspend, detach, close, padding, progress, starved);
+// auxiliary From the owner, with a token: other gateways may lack such a trunk, so it does not count when they compare
+//          their health. Without a token it counts again.
+STACKBOND_NAMED_ENUM(SignalKind, open, resume, suspend, detach, close, padding, progress, starved, auxiliary);
 
 struct Signal {
   SignalKind kind{};

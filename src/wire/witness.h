@@ -1,7 +1,7 @@
 #pragma once
 
 // The records between a gateway thread and a server's control thread, in the encoding of a trunk. The gateway connects.
-// The server is a *witness* of every shard: it votes on the holder's lease, and passes the gateways' counts
+// The server is a *witness* of the thread's shards: it votes on the holder's lease, and passes the gateways' counts
 // on to the holder.
 
 #include "wire/trunk.h"
@@ -27,7 +27,10 @@ struct Heartbeat {
   std::vector<HeldShard> shards;
   // The thread has no trunk or no path to the core.
   bool is_unusable = false;
-  STACKBOND_FIELDS(send_time, sender, shards, is_unusable);
+  // They tell which shards the sender could hold.
+  uint32_t thread_index = 0;
+  uint32_t thread_count = 1;
+  STACKBOND_FIELDS(send_time, sender, shards, is_unusable, thread_index, thread_count);
 };
 
 // The two ages are in microseconds.
@@ -57,8 +60,8 @@ struct TenureNotice {
 struct Answer {
   // That of the answered Heartbeat.
   uint64_t send_time = 0;
-  // For the shards of that Heartbeat whose record the witness has read, and for those whose holder has been silent for
-  // timing::silence_timeout.
+  // For the shards of that Heartbeat whose record the witness has read, and for the sender's other ones whose holder
+  // has been silent for timing::silence_timeout.
   std::vector<Vote> votes;
   // The witness has refused a lease, and asks for a TenureNotice.
   bool needs_tenure_notice = false;

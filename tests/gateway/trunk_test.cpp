@@ -107,7 +107,7 @@ class HolderSearchTest : public ForwarderTest {
  protected:
   HolderSearchTest() {
     holder_.open_shard(first_shard, now_);
-    owner_.set_thread_addresses({holder_address_, successor_address_});
+    owner_.set_routes({.monitored_addresses = {holder_address_, successor_address_}});
     owner_.set_address(first_shard, holder_address_);
     exchange_messages(200ms);
     holder_.set_lease_deadline(first_shard, now_);

@@ -1,4 +1,4 @@
-#include "group/cells.h"
+#include "ledger/cells.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

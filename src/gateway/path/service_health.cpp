@@ -29,11 +29,13 @@ void ServiceHealth::update(bool has_quorum, bool expects_trunks) {
   (has_quorum ? last_quorum_time_ : last_no_quorum_time_) = now_;
   if (now_ < next_count_time_) return;
   next_count_time_ = now_ + trunk_count_interval;
-  working_trunk_count_ = 0;
+  total_working_count_ = working_trunk_count_ = 0;
   for (auto& [stream_id, trunk] : trunks_) {
     if (measure_silence(trunk.message_time) >= late_heartbeat_gap) continue;
     detect_lateness(stream_id, trunk);
-    if (now_ - trunk.late_time >= lateness_window) ++working_trunk_count_;
+    if (now_ - trunk.late_time < lateness_window) continue;
+    ++total_working_count_;
+    if (!auxiliary_ids_.contains(stream_id)) ++working_trunk_count_;
   }
   if (working_trunk_count_ >= peak_trunk_count_ || measure_silence(peak_time_) > peak_window) {
     peak_trunk_count_ = working_trunk_count_;
@@ -48,7 +50,7 @@ void ServiceHealth::update(bool has_quorum, bool expects_trunks) {
 
 std::vector<StreamId> ServiceHealth::take_trunks_to_test() {
   std::vector<StreamId> stream_ids;
-  if (now_ < next_test_time_ || std::exchange(tested_trunk_count_, working_trunk_count_) <= working_trunk_count_)
+  if (now_ < next_test_time_ || std::exchange(tested_trunk_count_, total_working_count_) <= total_working_count_)
     return stream_ids;
   next_test_time_ = now_ + lateness_window;
   for (const auto& [stream_id, trunk] : trunks_) {
@@ -70,6 +72,11 @@ void ServiceHealth::record_trunk_message(StreamId stream_id, bool is_heartbeat) 
   detect_lateness(stream_id, trunk);
   trunk.heartbeat_time = now_;
   trunk.retransmission_count = streams_.get_retransmission_count(stream_id);
+}
+
+void ServiceHealth::set_auxiliary(StreamId stream_id, bool is_auxiliary) {
+  auxiliary_ids_.erase(stream_id);
+  if (is_auxiliary) auxiliary_ids_.insert(stream_id);
 }
 
 // An overloaded server is slow on its busy trunks only, and would be so at any other gateway.

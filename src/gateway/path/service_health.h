@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/io.h"
@@ -19,10 +20,15 @@ class ServiceHealth {
   void set_time(TimePoint now);
   // `expects_trunks` means that a member with workers answers this thread.
   void update(bool has_quorum, bool expects_trunks);
-  // Every worker has a trunk to every thread. It sends a heartbeat only after the previous one was answered, so a trunk
-  // that is slow in either direction has long gaps between them.
+  // A worker sends a heartbeat only after the previous one was answered, so a trunk that is slow in either direction
+  // has long gaps between them.
   void record_trunk_message(StreamId stream_id, bool is_heartbeat);
-  void remove_trunk(StreamId stream_id) { trunks_.erase(stream_id); }
+  // The other trunks come from the same workers at each gateway, so only their counts can be compared.
+  void set_auxiliary(StreamId stream_id, bool is_auxiliary);
+  void remove_trunk(StreamId stream_id) {
+    trunks_.erase(stream_id);
+    auxiliary_ids_.erase(stream_id);
+  }
   // After a trunk has stopped working, returns the others once. A fault of large packets shows only on those that
   // carry one.
   std::vector<StreamId> take_trunks_to_test();
@@ -41,6 +47,8 @@ class ServiceHealth {
   [[nodiscard]] TimePoint get_last_no_quorum_time() const { return last_no_quorum_time_; }
 
   // Returns the number of trunks that are not silent, and that loss has not delayed recently.
+  [[nodiscard]] uint32_t get_total_working_count() const { return total_working_count_; }
+  // The same without the auxiliary ones.
   [[nodiscard]] uint32_t get_working_trunk_count() const { return working_trunk_count_; }
   // Returns its minimum over the last seconds. After a fault of the servers, trunks recover at different times.
   [[nodiscard]] uint32_t get_steady_trunk_count() const { return std::min(minimum_counts_[0], minimum_counts_[1]); }
@@ -70,10 +78,12 @@ class ServiceHealth {
   TimePoint last_quorum_time_ = distant_past;
   TimePoint last_no_quorum_time_ = distant_past;
   std::map<StreamId, Trunk> trunks_;
+  std::set<StreamId> auxiliary_ids_;
   // When a trunk last had a message, or none was expected.
   TimePoint trunk_time_ = distant_past;
   // The latest late_time.
   TimePoint late_time_ = distant_past;
+  uint32_t total_working_count_ = 0;
   uint32_t working_trunk_count_ = 0;
   uint32_t peak_trunk_count_ = 0;
   TimePoint peak_time_ = distant_past;

@@ -194,7 +194,7 @@ PlacementInput HolderRole::collect_placement_input() const {
     input.has_later_trunk_message = forwarder.get_last_trunk_message_time() >= standby_grant_time_ + margin;
     input.are_most_trunks_working =
         2 * forwarder.count_trunks_silent_since(now - margin) <= forwarder.get_trunk_count() &&
-        2 * size_t{input.holder.working_trunk_count} >= forwarder.get_trunk_count();
+        2 * size_t{context_.health.get_total_working_count()} >= forwarder.get_trunk_count();
   }
   if (!link_ || link_->is_closed() || context_.is_stopping) return input;
   const GatewayId id = link_->get_standby_id();

@@ -118,9 +118,9 @@ void Shard::follow_votes() {
   if (std::exchange(followed_vote_version_, version) == version) return;
   state_.holder_silence_time = no_deadline;
   if (is_named_holder() || !context_.witnesses.has_silence_report()) return;
-  // With a majority of all members, no two gateways can replace each other in turn.
+  // With a majority of the members among the witnesses, no two gateways can replace each other in turn.
   std::vector<TimePoint> times;
-  for (const ServerId id : context_.directory.get_member_ids())
+  for (const ServerId id : context_.directory.get_member_witness_ids())
     times.push_back(state_.get_vote(id).silence_report_time);
   std::ranges::sort(times);
   if (!times.empty()) state_.holder_silence_time = times[times.size() / 2];

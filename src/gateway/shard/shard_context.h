@@ -30,7 +30,7 @@ struct ShardContext {
   PacketCapture capture;
   Forwarder forwarder{core_port, counters, capture, random};
   PathMonitor& path = forwarder.get_path_monitor();
-  ShardDirectory directory{store, options.gateway_id};
+  ShardDirectory directory{store, options.gateway_id, options.thread_index, options.thread_count};
   ServiceHealth health{streams};
   ThreadLoad load;
   absl::flat_hash_map<StreamId, OutgoingStream*> outgoing_streams;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/cells.h"
 #include "ledger/keys.h"
 
 namespace stackbond {
@@ -17,7 +18,8 @@ GatewayDescription parse_gateway_description(const std::string& value) {
 
 }  // namespace
 
-ShardDirectory::ShardDirectory(Store& store, GatewayId self_id) : self_id_(self_id) {
+ShardDirectory::ShardDirectory(Store& store, GatewayId self_id, uint32_t thread_index, uint32_t thread_count)
+    : self_id_(self_id), thread_index_(thread_index), thread_count_(thread_count) {
   store.start_watch(std::string(group_prefix), [this](const WatchUpdate& update) { apply_group_update(update); });
   store.start_watch(std::string(pool_prefix), [this](const WatchUpdate& update) { apply_pool_update(update); });
 }
@@ -27,10 +29,7 @@ void ShardDirectory::apply_group_update(const WatchUpdate& update) {
   const size_t previous_shard_count = shards_.size();
   if (update.is_snapshot) {
     gateways_.clear();
-    server_addresses_.clear();
-    server_ids_.clear();
-    member_ids_.clear();
-    worker_server_ids_.clear();
+    servers_.clear();
     member_revisions_.clear();
     highest_revision_ = 0;
     is_drained_ = false;
@@ -40,7 +39,7 @@ void ShardDirectory::apply_group_update(const WatchUpdate& update) {
     if (entry.key == make_drain_key(self_id_)) is_drained_ = entry.revision != 0;
     const auto id = static_cast<uint16_t>(parse_key_id(entry.key).value_or(0));
     if (id == 0) continue;
-    if (entry.key.starts_with(shard_prefix) && entry.revision != 0) shards_[ShardId{id}].record = entry;
+    if (entry.key.starts_with(shard_prefix) && entry.revision != 0) apply_shard(ShardId{id}, entry);
     if (entry.key.starts_with(member_prefix)) apply_member(static_cast<ServerId>(id), entry);
     if (!entry.key.starts_with(gateway_prefix)) continue;
     gateways_.erase(GatewayId{id});
@@ -48,23 +47,51 @@ void ShardDirectory::apply_group_update(const WatchUpdate& update) {
   }
   settings_.apply_update(group_prefix, update);
   has_group_ = true;
+  const auto is_member = [](const KeyValue& entry) { return entry.key.starts_with(member_prefix); };
+  if (update.is_snapshot || gateways_ != previous_gateways || std::ranges::any_of(update.entries, is_member))
+    select_witness_ids();
+  update_witness_addresses();
   if (gateways_ != previous_gateways || shards_.size() != previous_shard_count) update_placement();
 }
 
 void ShardDirectory::apply_member(ServerId server_id, const KeyValue& entry) {
   member_revisions_[server_id] = entry.revision;
-  server_addresses_.erase(server_id);
-  std::erase(server_ids_, server_id);
-  std::erase(member_ids_, server_id);
-  worker_server_ids_.erase(server_id);
+  servers_.erase(server_id);
   ledger::MemberRecord record;
   if (!record.ParseFromString(entry.value) || record.has_left()) return;
   const std::optional<SocketAddress> address = SocketAddress::parse(record.control_address());
-  if (!address) return;
-  server_addresses_[server_id] = *address;
-  if (record.worker_count() > 0) worker_server_ids_.insert(server_id);
-  server_ids_.insert(std::ranges::lower_bound(server_ids_, server_id), server_id);
-  if (!record.is_evicted()) member_ids_.insert(std::ranges::lower_bound(member_ids_, server_id), server_id);
+  if (address) servers_[server_id] = {*address, record.zone(), record.is_evicted(), record.worker_count() > 0};
+}
+
+void ShardDirectory::apply_shard(ShardId shard_id, const KeyValue& entry) {
+  shards_[shard_id].record = entry;
+  ledger::ShardRecord record;
+  if (get_thread_index(shard_id, thread_count_) != thread_index_ || !record.ParseFromString(entry.value)) return;
+  std::set<ServerId>& server_ids = recorded_witness_ids_[shard_id] = {};
+  for (const uint32_t id : record.witness_ids()) server_ids.insert(static_cast<ServerId>(id));
+  for (const ledger::ShardLease& lease : record.earlier_leases()) {
+    for (const uint32_t id : lease.witness_ids()) server_ids.insert(static_cast<ServerId>(id));
+  }
+}
+
+void ShardDirectory::select_witness_ids() {
+  std::vector<uint32_t> thread_counts{thread_count_};
+  for (const auto& [gateway_id, gateway] : gateways_) thread_counts.push_back(gateway.thread_count);
+  const uint32_t column_count = count_columns(thread_counts);
+  std::map<ServerId, std::string> zones;
+  for (const auto& [server_id, server] : servers_) zones[server_id] = server.zone;
+  member_witness_ids_ = witness_ids_ = select_witnesses(zones, thread_index_ % column_count, column_count);
+  std::erase_if(member_witness_ids_, [this](ServerId id) { return servers_.at(id).is_evicted; });
+}
+
+void ShardDirectory::update_witness_addresses() {
+  witness_addresses_.clear();
+  const auto add_witness = [this](ServerId id) {
+    if (const auto server = servers_.find(id); server != servers_.end())
+      witness_addresses_[id] = server->second.control_address;
+  };
+  std::ranges::for_each(witness_ids_, add_witness);
+  for (const auto& [shard_id, server_ids] : recorded_witness_ids_) std::ranges::for_each(server_ids, add_witness);
 }
 
 void ShardDirectory::apply_pool_update(const WatchUpdate& update) {

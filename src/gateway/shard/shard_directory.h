@@ -25,7 +25,7 @@ class ShardDirectory {
   };
 
   // The store must run no callback after the destruction of this object.
-  ShardDirectory(Store& store, GatewayId self_id);
+  ShardDirectory(Store& store, GatewayId self_id, uint32_t thread_index, uint32_t thread_count);
 
   [[nodiscard]] bool is_loaded() const { return has_group_ && has_pools_; }
   // An entry is never removed.
@@ -38,14 +38,17 @@ class ShardDirectory {
   [[nodiscard]] size_t get_pool_count() const { return pools_.size(); }
   [[nodiscard]] bool is_registered(GatewayId gateway_id) const { return gateways_.contains(gateway_id); }
   [[nodiscard]] bool share_host(GatewayId first_id, GatewayId second_id) const;
-  // Returns the control address of each server that has not left the group.
-  [[nodiscard]] const std::map<ServerId, SocketAddress>& get_server_addresses() const { return server_addresses_; }
-  // Return those servers, and the ones among them that are not evicted, in ascending order.
-  [[nodiscard]] const std::vector<ServerId>& get_server_ids() const { return server_ids_; }
-  [[nodiscard]] const std::vector<ServerId>& get_member_ids() const { return member_ids_; }
+  // Return the servers that should be the witnesses of this thread's shards, and the ones among them that are not
+  // evicted, in ascending order.
+  [[nodiscard]] const std::vector<ServerId>& get_witness_ids() const { return witness_ids_; }
+  [[nodiscard]] const std::vector<ServerId>& get_member_witness_ids() const { return member_witness_ids_; }
+  // Returns the control addresses of those, and of any other server that the records of these shards still name.
+  [[nodiscard]] const std::map<ServerId, SocketAddress>& get_witness_addresses() const { return witness_addresses_; }
   // Returns whether the member record that had `revision` is known to have changed since.
   [[nodiscard]] bool has_membership_ended(ServerId server_id, Revision revision) const;
-  [[nodiscard]] bool has_workers(ServerId server_id) const { return worker_server_ids_.contains(server_id); }
+  [[nodiscard]] bool has_workers(ServerId server_id) const {
+    return servers_.contains(server_id) && servers_.at(server_id).has_workers;
+  }
 
   // Returns the index of `gateway_id` in the shard's ranking, or its size for an unknown gateway.
   [[nodiscard]] size_t get_rank(ShardId shard_id, GatewayId gateway_id) const;
@@ -54,17 +57,32 @@ class ShardDirectory {
   [[nodiscard]] const SettingsCopy& get_settings() const { return settings_; }
 
  private:
+  struct Server {
+    SocketAddress control_address;
+    std::string zone;
+    bool is_evicted = false;
+    bool has_workers = false;
+  };
+
+  void apply_shard(ShardId shard_id, const KeyValue& entry);
+  void select_witness_ids();
+  void update_witness_addresses();
   void apply_group_update(const WatchUpdate& update);
   void apply_member(ServerId server_id, const KeyValue& entry);
   void apply_pool_update(const WatchUpdate& update);
   void update_placement();
 
   GatewayId self_id_;
+  uint32_t thread_index_;
+  uint32_t thread_count_;
   std::map<GatewayId, GatewayDescription> gateways_;
-  std::map<ServerId, SocketAddress> server_addresses_;
-  std::vector<ServerId> server_ids_;
-  std::vector<ServerId> member_ids_;
-  std::set<ServerId> worker_server_ids_;
+  // Without those that have left the group.
+  std::map<ServerId, Server> servers_;
+  std::vector<ServerId> witness_ids_;
+  std::vector<ServerId> member_witness_ids_;
+  // The witnesses of each record of this thread's shards, and of its earlier leases.
+  std::map<ShardId, std::set<ServerId>> recorded_witness_ids_;
+  std::map<ServerId, SocketAddress> witness_addresses_;
   std::map<ServerId, Revision> member_revisions_;
   Revision highest_revision_ = 0;
   // By the index in the key. A pool is never removed or changed.

@@ -47,7 +47,7 @@ struct Voters {
 
 // The group as one gateway thread sees it. Each list is in ascending order.
 struct GroupReach {
-  // Every server that has not left, and those of them that are not evicted.
+  // The servers that should be witnesses, and those of them that are not evicted.
   std::span<const ServerId> registered_ids;
   std::span<const ServerId> member_ids;
   std::span<const ServerId> responsive_ids;
@@ -59,8 +59,8 @@ struct GroupReach {
   [[nodiscard]] bool reaches_quorum(std::span<const ServerId> ids) const;
 };
 
-// Returns the voters of a new tenure. Every server is a witness, so that any side with over a third of them can take
-// over. The ledger votes only while too few respond, because it makes a takeover wait for a whole lease.
+// Returns the voters of a new tenure. Any side with over a third of the witnesses can take over.
+// The ledger votes only while too few respond, because it makes a takeover wait for a whole lease.
 Voters select_initial_voters(const GroupReach& reach);
 // Returns the voters that a holder should have. One outside the serving side has no witnesses, because a successor
 // could not reach enough of them.

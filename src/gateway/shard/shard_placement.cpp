@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/random.h"
+#include "ledger/shard_layout.h"
 
 namespace stackbond {
 namespace {

@@ -28,10 +28,6 @@ inline int get_proximity(const GatewayDescription& first, const GatewayDescripti
 // All gateways, in the order of preference for one shard.
 using GatewayRanking = std::vector<GatewayId>;
 
-constexpr uint32_t get_thread_index(ShardId shard_id, uint32_t thread_count) {
-  return to_underlying(shard_id) % thread_count;
-}
-
 // `home_ids` maps each shard to the gateway that must rank first, or to 0. The first ranks spread the shards evenly
 // over the threads. The second ranks spread each gateway's shards evenly over the gateways of other zones, or else
 // of other hosts.

@@ -63,7 +63,7 @@ struct ShardState {
     return context.witnesses.get_vote(server_id, id, record.get_tenure());
   }
   [[nodiscard]] GroupReach get_group_reach() const {
-    return {context.directory.get_server_ids(), context.directory.get_member_ids(),
+    return {context.directory.get_witness_ids(), context.directory.get_member_witness_ids(),
             context.witnesses.get_responsive_ids(), context.directory.get_gateway_count()};
   }
   void start_reading_notices() {

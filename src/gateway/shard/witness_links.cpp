@@ -29,7 +29,7 @@ void WitnessLinks::set_held_shard(const witness::HeldShard& shard, TimePoint acc
 
 TimePoint WitnessLinks::poll() {
   if (context_.now < next_heartbeat_time_) return next_heartbeat_time_;
-  const std::map<ServerId, SocketAddress>& addresses = context_.directory.get_server_addresses();
+  const std::map<ServerId, SocketAddress>& addresses = context_.directory.get_witness_addresses();
   std::erase_if(links_, [&](const auto& entry) { return !addresses.contains(entry.first); });
   for (const auto& [server_id, address] : addresses) maintain_connection(links_[server_id], address);
   update_responsive_ids();
@@ -112,8 +112,11 @@ void WitnessLinks::select_count_keepers() {
 }
 
 Bytes WitnessLinks::make_heartbeat(const Link& link) const {
-  witness::Heartbeat heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()), sender_};
-  heartbeat.is_unusable = !context_.can_serve();
+  witness::Heartbeat heartbeat{.send_time = static_cast<uint64_t>(context_.now.time_since_epoch().count()),
+                               .sender = sender_,
+                               .is_unusable = !context_.can_serve(),
+                               .thread_index = context_.options.thread_index,
+                               .thread_count = context_.options.thread_count};
   // The server may still read the heartbeat. A grant that this thread cannot read would only prevent a takeover.
   if (link.is_answer_unreadable) return witness::Records::encode_message(heartbeat);
   for (const auto& [shard_id, entry] : held_shards_) {

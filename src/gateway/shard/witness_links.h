@@ -11,7 +11,7 @@ namespace stackbond {
 class OutgoingStream;
 struct ShardContext;
 
-// One gateway thread's connections to all servers, for the protocol of wire/witness.h.
+// One gateway thread's connections to its witnesses, for the protocol of wire/witness.h.
 class WitnessLinks {
  public:
   // A witness::Vote by this thread's clock.
