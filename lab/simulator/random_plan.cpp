@@ -68,7 +68,9 @@ class PlanGenerator {
     draw_sites();
     draw_traffic();
     draw_servers();
-    if (family == PlanFamily::zones) return generate_zone_plan();
+    is_large_ = family == PlanFamily::large;
+    if (family == PlanFamily::zones || (is_large_ && draw_chance(0.5))) return generate_zone_plan();
+    if (is_large_) enlarge_group();
     const bool has_disturbances = draw_chance(0.5);
     for (size_t count = draw_between(1, family == PlanFamily::core ? 3 : max_fault_count); count > 0; --count) {
       has_disturbances&& draw_chance(0.5) ? draw_disturbance() : draw_fault();
@@ -91,6 +93,7 @@ class PlanGenerator {
  private:
   SimulationPlan generate_zone_plan() {
     draw_zone_layout(random_, scenario_.servers);
+    if (is_large_) enlarge_group();
     while (draw_chance(0.35)) draw_chance(0.3) ? draw_disturbance() : draw_fault();
     if (draw_chance(0.15)) draw_partial_fault();
     if (scenario_.servers.has_shared_hosts) share_hosts();
@@ -106,6 +109,14 @@ class PlanGenerator {
     add_random_profiles(plan_);
     set_run_end(plan_);
     return plan_;
+  }
+
+  void enlarge_group() {
+    ServerSettings& servers = scenario_.servers;
+    const size_t zone_count = std::max<size_t>(servers.zones.count, 1);
+    servers.count = draw_between(12, 42) / zone_count * zone_count;
+    servers.gateway_count = draw_between(3, 8) / zone_count * zone_count;
+    servers.shard_count = 8;
   }
 
   bool draw_chance(double probability) { return random_.draw_uniform() < probability; }
@@ -363,6 +374,7 @@ class PlanGenerator {
   }
 
   RandomStream random_;
+  bool is_large_ = false;
   SimulationPlan plan_;
   Scenario& scenario_ = plan_.scenario;
   size_t site_count_ = 0;

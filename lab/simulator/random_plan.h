@@ -8,9 +8,10 @@ namespace stackbond::lab {
 // core   Fewer of those, with faults of the routers and of their links.
 // drains Drains of gateways while routers follow late or never. No packet may be lost.
 // zones  Faults of zones, of pairs of hosts and of the links between hosts, beside a few of the first family.
-STACKBOND_NAMED_ENUM(PlanFamily, faults, core, drains, zones);
+// large  A plan of `faults` or of `zones`, in a group that has cells and samples.
+STACKBOND_NAMED_ENUM(PlanFamily, faults, core, drains, zones, large);
 
-// Returns a small group with a few sites.
+// Returns a group with a few sites.
 SimulationPlan make_random_plan(uint64_t seed, PlanFamily family = PlanFamily::faults);
 SimulationPlan make_random_drain_plan(uint64_t seed);
 
