@@ -38,7 +38,7 @@ CoreRouter::CoreRouter(const DeploymentOptions& options, Fabric& fabric) : optio
                                     .is_fragmentation_allowed = true,
                                     .buffer_size = geneve_buffer_size};
     fabric.get_namespace(core_host).run_inside(
-        [&] { sockets_ = open_steered_sockets(socket_options, 2, probe_selector_offset); });
+        [&] { sockets_ = open_steered_sockets(socket_options, 2, probe_selector_offset, /*selector_mask=*/1); });
     probe_thread_ = std::jthread([this](const std::stop_token& stop_token) { return_probes(stop_token); });
   } else if (options.has_local_channel_addresses) {
     ring_ = std::make_unique<CoreRing>(fabric.get_namespace(core_host));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/io.h"
+#include "base/steering.h"
 #include "net/udp_receiver.h"
 
 namespace stackbond {
@@ -13,7 +14,7 @@ struct SteeredSocket {
   bool try_resteer_datagram(const ReceivedDatagram& datagram, DatagramSender& sender) const {
     const auto& [path, payload, arrival_time] = datagram;
     if (payload.size() < selector_offset + sizeof(uint32_t) ||
-        boost::endian::load_big_u32(&payload[selector_offset]) % socket_count == index) {
+        get_steered_index(boost::endian::load_big_u32(&payload[selector_offset]), socket_count) == index) {
       return false;
     }
     if (path.remote != path.local) sender.send_datagram({path.local, path.local}, payload);

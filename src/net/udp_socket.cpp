@@ -8,6 +8,7 @@
 
 #include <array>
 
+#include "base/steering.h"
 #include "net/socket_calls.h"
 
 namespace stackbond {
@@ -31,9 +32,18 @@ void set_ipv6_options(int descriptor, const UdpOptions& options) {
   }
 }
 
-void attach_steering_program(int descriptor, size_t socket_count, size_t selector_offset) {
-  std::array<sock_filter, 3> instructions{{
+// The program computes get_steered_index().
+void attach_steering_program(int descriptor, size_t socket_count, size_t selector_offset, uint32_t selector_mask) {
+  std::array<sock_filter, 11> instructions{{
       {.code = BPF_LD | BPF_W | BPF_ABS, .k = static_cast<uint32_t>(selector_offset)},
+      {.code = BPF_ALU | BPF_AND | BPF_K, .k = selector_mask},
+      {.code = BPF_MISC | BPF_TAX},
+      {.code = BPF_ALU | BPF_RSH | BPF_K, .k = steering_block_bit_count},
+      {.code = BPF_ALU | BPF_MUL | BPF_K, .k = steering_multiplier},
+      {.code = BPF_ALU | BPF_RSH | BPF_K, .k = 16},
+      {.code = BPF_ALU | BPF_MUL | BPF_K, .k = static_cast<uint32_t>(socket_count)},
+      {.code = BPF_ALU | BPF_RSH | BPF_K, .k = 16},
+      {.code = BPF_ALU | BPF_ADD | BPF_X},
       {.code = BPF_ALU | BPF_MOD | BPF_K, .k = static_cast<uint32_t>(socket_count)},
       {.code = BPF_RET | BPF_A},
   }};
@@ -72,14 +82,16 @@ uint32_t UdpSocket::get_receive_drop_count() const {
   return values[SK_MEMINFO_DROPS];
 }
 
-std::vector<UdpSocket> open_steered_sockets(UdpOptions options, size_t socket_count, size_t selector_offset) {
+std::vector<UdpSocket> open_steered_sockets(UdpOptions options, size_t socket_count, size_t selector_offset,
+                                            uint32_t selector_mask) {
   // SO_REUSEPORT would let these sockets join those of another process. An exclusive bind detects such a process.
   options.is_port_shared = false;
   options.local_address = UdpSocket(options).get_local_address();
   options.is_port_shared = socket_count > 1;
   std::vector<UdpSocket> sockets;
   while (sockets.size() < socket_count) sockets.emplace_back(options);
-  if (options.is_port_shared) attach_steering_program(sockets.front().get_descriptor(), socket_count, selector_offset);
+  if (options.is_port_shared)
+    attach_steering_program(sockets.front().get_descriptor(), socket_count, selector_offset, selector_mask);
   return sockets;
 }
 

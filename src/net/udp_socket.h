@@ -51,9 +51,10 @@ class UdpSocket {
   bool is_fragmentation_allowed_;
 };
 
-// Opens `socket_count` sockets on one address. The kernel delivers each datagram to the socket whose index is the
-// big-endian 32-bit value at `selector_offset` of the payload modulo `socket_count`, and a shorter datagram to socket
-// 0. It steers a GSO or GRO batch as a whole, by its first datagram.
-std::vector<UdpSocket> open_steered_sockets(UdpOptions options, size_t socket_count, size_t selector_offset);
+// Opens `socket_count` sockets on one address. The kernel delivers each datagram to the socket whose index is
+// get_steered_index() of the masked big-endian 32-bit value at `selector_offset` of the payload, and a shorter datagram
+// to socket 0. It steers a GSO or GRO batch as a whole, by its first datagram.
+std::vector<UdpSocket> open_steered_sockets(UdpOptions options, size_t socket_count, size_t selector_offset,
+                                            uint32_t selector_mask = UINT32_MAX);
 
 }  // namespace stackbond

@@ -11,6 +11,7 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "base/io.h"
+#include "base/steering.h"
 #include "base/thread_load.h"
 #include "crypto/keys.h"
 #include "ledger/profile_table.h"
@@ -24,7 +25,7 @@
 namespace stackbond {
 
 inline uint16_t get_worker_index(BundleId bundle_id, uint16_t worker_count) {
-  return static_cast<uint16_t>(to_underlying(bundle_id) % worker_count);
+  return static_cast<uint16_t>(get_steered_index(to_underlying(bundle_id), worker_count));
 }
 
 // Where a worker finds the members and the gateways.

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
+#include "base/steering.h"
 #include "net/udp_resteering.h"
 #include "net/udp_sender.h"
 #include "tests/net/private_network.h"
@@ -131,7 +132,7 @@ TEST(UdpSocketTest, SteersEachDatagramOfAFlowByItsSelector) {
     Bytes payload(16);
     boost::endian::store_big_u32(&payload[selector_offset], selector);
     sender.send_datagram(get_path_to(sockets[0]), payload);
-    expected[selector % 3].push_back(payload);
+    expected[get_steered_index(selector, 3)].push_back(payload);
   }
   sender.flush();
   for (size_t index = 0; index < sockets.size(); ++index) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "server/refill_plan.h"
+#include "server/worker_messages.h"
 
 namespace stackbond {
 namespace {
@@ -116,6 +117,40 @@ TEST(CellsTest, EvictionAndTakeoverChangeNoCellOfTheDocumentedSize) {
     if (record.holder_id() == 1) group.set_holder(shard_id, to_underlying(shard_id) % 5 + 2);
   }
   EXPECT_EQ(group.list_cells(), cells);
+}
+
+TEST(CellsTest, BundlesOfOneShardSpreadOverAllWorkers) {
+  for (const uint32_t shard_count : {1, 2, 6, 32, 128, 256}) {
+    for (const uint16_t worker_count : {2, 3, 4, 8}) {
+      std::vector<int> counts(worker_count);
+      for (uint32_t index = 0; index < 100U * worker_count; ++index)
+        ++counts[get_worker_index(BundleId{1 + index * shard_count}, worker_count)];
+      EXPECT_THAT(counts, testing::Each(testing::AllOf(testing::Gt(70), testing::Lt(130))))
+          << "shard_count=" << shard_count;
+    }
+  }
+}
+
+TEST(CellsTest, SamplesHaveEachZonesShareAndChangeLittle) {
+  for (const uint16_t server_count : {24, 50, 200}) {
+    for (uint32_t column_index = 0; column_index < 6; ++column_index) {
+      std::map<ServerId, std::string> zones;
+      for (uint16_t id = 1; id <= server_count; ++id) zones[ServerId{id}] = id <= server_count / 2 ? "east" : "west";
+      const std::vector<ServerId> witness_ids = select_witnesses(zones, column_index, 6);
+      const auto is_east = [&](ServerId id) { return zones.at(id) == "east"; };
+      EXPECT_EQ(witness_ids.size(), max_witness_count);
+      EXPECT_EQ(std::ranges::count_if(witness_ids, is_east), max_witness_count / 2);
+      EXPECT_EQ(std::ranges::count_if(select_monitors(zones, column_index, 6), is_east), max_monitor_count / 2);
+      for (uint16_t id = 1; id <= server_count; ++id) {
+        std::map<ServerId, std::string> other_zones = zones;
+        other_zones.erase(ServerId{id});
+        std::vector<ServerId> replaced_ids;
+        std::ranges::set_difference(witness_ids, select_witnesses(other_zones, column_index, 6),
+                                    std::back_inserter(replaced_ids));
+        EXPECT_LE(replaced_ids.size(), 2);
+      }
+    }
+  }
 }
 
 TEST(CellsTest, BundleReturnsOnlyWhileBothServersAreNearTheirShares) {
