@@ -47,7 +47,7 @@ bit side;
 
 #define is_larger_side (IS_OVER_HALF(servers[side], members) || \
                         (2 * COUNT(own_members) == COUNT(members) && (servers[side] & first_member)))
-#define eviction_delay (is_larger_side -> 1 : (IS_OVER_A_THIRD(servers[side], members) -> 2 : 6))
+#define eviction_delay (is_larger_side -> 1 : (IS_OVER_A_THIRD(servers[side], members) -> 2 : 4))
 
 inline change_faults() {
   if
@@ -73,7 +73,7 @@ inline change_faults() {
 inline evict_servers() {
   if
   :: own_members != 0 && own_members != members ->
-     silence[side] = (silence[side] < 6 -> silence[side] + 1 : 6);
+     silence[side] = (silence[side] < 4 -> silence[side] + 1 : 4);
      if
      :: has_ledger[side] && silence[side] >= eviction_delay -> assert(age < LIMIT); members = own_members; silence[side] = 0
      :: else
