@@ -29,7 +29,8 @@ void FlowSweep::write_round(const ProbeTarget& target, const ProbeSeries& contro
   const bool has_block = block && block->address_count > probe_source_count;
   const bool has_new_loss = count_losses(control);
   update_state(has_block, has_new_loss);
-  const bool is_testing_fault = has_new_loss || (has_silent_flows() && state_ != State::untested_addresses);
+  const bool is_testing_fault =
+      untested_count_ > 0 || has_new_loss || (has_silent_flows() && state_ != State::untested_addresses);
   const size_t count = is_testing_fault ? max_flow_count : flows_.size() + (adds_flows ? 1 + size_t{has_block} : 0);
   for (; flows_.size() < std::min(count, max_flow_count); next_index_ = (next_index_ + 1) % ProbeFlow::port_count)
     flows_.push_back({.port_index = next_index_, .has_own_destination = has_block && next_index_ % 2 == 1});
@@ -87,6 +88,7 @@ void FlowSweep::record_return(const ProbeLabel& label) {
     return;
   }
   flows_.erase(flow);
+  if (untested_count_ > 0) --untested_count_;
   if (has_silent_flows()) ++returned_count_;
 }
 

@@ -23,12 +23,15 @@ class FlowSweep {
   void write_round(const ProbeTarget& target, const ProbeSeries& control, const std::optional<ProbeAddresses>& block,
                    bool adds_flows, ProbeWriter& writer);
   void record_return(const ProbeLabel& label);
+  // The path may return with a dead member and get a shard at once, so the next flows are tested at the highest rate.
+  void record_path_failure() { untested_count_ = full_test_flow_count; }
 
   [[nodiscard]] bool has_silent_flows() const { return state_ != State::clean; }
   [[nodiscard]] bool has_suspected_flow() const;
 
  private:
   static constexpr size_t max_flow_count = 8;
+  static constexpr int full_test_flow_count = 100;
 
   enum class State : uint8_t {
     clean,
@@ -54,6 +57,7 @@ class FlowSweep {
   absl::InlinedVector<Flow, max_flow_count> flows_;
   uint16_t next_index_ = 1;
   State state_ = State::clean;
+  int untested_count_ = full_test_flow_count;
   // Since a flow was last silent.
   int returned_count_ = 0;
   int untested_round_count_ = 0;

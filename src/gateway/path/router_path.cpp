@@ -85,7 +85,8 @@ void RouterPath::write_sweep_probes(bool adds_flows, ProbeWriter& writer) {
   const bool has_held_route = held_block_ && primary_.has_ever_returned() && !primary_.has_failed();
   const bool has_link = link_.has_ever_returned() && !link_.has_failed();
   const ProbeSeries& control = has_link ? link_ : primary_;
-  if ((!has_link && !has_held_route) || control.get_silent_round_count() > 0) return;
+  if (!has_link && !has_held_route) return sweep_.record_path_failure();
+  if (control.get_silent_round_count() > 0) return;
   ProbeTarget target = has_link ? link_target_.value() : primary_target_.value();
   target.label.flow = control.get_flow();
   sweep_.write_round(target, control, has_held_route ? held_block_ : std::nullopt, adds_flows, writer);
