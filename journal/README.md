@@ -12,7 +12,8 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Stateless forwarding](stateless_forwarding.md)
 - [Failure detection](failure_detection.md)
 - [Health by progress](health_by_progress.md)
-- [Servers measure the loss of their tunnels](tunnel_loss.md)
+- [Servers measure the loss of their tunnels](tunnel_loss.md), partly superseded by [lossy_published_port.md](lossy_published_port.md)
+- [Each agent leaves a lossy published port](lossy_published_port.md)
 - [An owner avoids its holder's host](owner_placement.md)
 - [Planned moves](planned_moves.md)
 - [The backlog of a new term](resent_backlog.md)
@@ -147,6 +148,7 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Measurements on idle hosts](idle_host_measurements.md)
 - [The lab lost restarted servers after a change of the group key](lab_keeps_old_group_key.md)
 - [Why random plans miss a time limit](late_seeds.md)
+- [Why `zones` plans miss a time limit](late_zone_seeds.md)
 - [Audit of the promises](promise_audit.md)
 - [Random channel sets on real processes](real_random_sets.md)
 - [Review of the tests and promises that changed since eae0d1e](review_of_replaced_tests_0_4_0.md)

@@ -53,6 +53,9 @@ Each etcd cluster identifier has its own section, so no fold crosses a restore.
 - An owner's received and returned packets were netted, so two that no copy of the holder had were in no counter (seed 830000853).
 - Between two reports of the site, a failed term's uncopied deliveries hid what a later owner had never sent (seed 800001200). An owner now records how many
   packets it has sent.
+- A holder that returned over 10 minutes after a second move found its row folded. No periodic fold happens now while a registered gateway with a listed outage is neither holder nor standby.
+- A tenure's first sweep folded a term that was seconds old, and a cut-off holder counted its last packet in the next tenure's row (8 of 64 seeds of
+  `partitions_and_drains_lose_uncounted_packet`). The first sweep now only marks, and counts are flushed before the tenure index changes.
 - The gateway's own queue counted as `pending`, which a released bundle shows as `unconfirmed`. It is a separate figure.
 
 ## What cannot be known

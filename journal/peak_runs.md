@@ -35,9 +35,9 @@ One run each, with the daemons of commit a97a3ae0, built with -O3 and without li
 | Stalled channels with bulk TCP | 34 | No violation, and 99.99% arrived. The busiest worker needed 1.12 CPUs. |
 | 120 Gbit/s on 22 servers with 5 workers, and 6 gateways with 10 threads | 56 | 120.1 Gbit/s arrived. Workers needed 0.73 CPUs at the median and 0.86 at most, and gateway threads 1.14 and 1.57. **One `silent_refusal`.** |
 
-That violation is open. The site was accepted as its owner crashed, and the packets offered from then on did not arrive. No loss shows
-after the warm-up, so the site was probably offered nothing later. The checker extends such a silence to the end of the session,
-whether or not packets are still offered. If that is the cause, the silence should end at the last offer.
+The site was accepted as its owner crashed, and the packets offered from then on did not arrive. No loss shows
+after the warm-up, so the site was probably offered nothing later. The checker extended such a silence to the end of the session, which a directed test
+reproduces. The silence now ends at a later term that lasts and is offered nothing. The run was not repeated.
 
 **The limit of 0.8 CPUs per thread at 120 Gbit/s is missed.** Every worker has a trunk to every gateway thread, so each added thread raises the
 cost of all threads of the other role. Gateways took 0.59 CPUs per Gbit/s with 6,600 trunks, against about 0.43 with 1,728 at 60 Gbit/s. Cells, or one trunk

@@ -80,4 +80,5 @@ The ninth, a forgotten limit, has a case of its own in `LeaderTest`.
 
 The servers that have left an Interim-Update unanswered are stored when the request ends, because storing them before each update would double the
 ledger's writes. A leader that fails before that forgets them. Such a copy can only follow the Stop if its server is still silent, so the next leader adds each server
-that is silent during its first record of an inherited session. The random test lost its exemption for this. A paused backup stays unknown if the first server answers again by then.
+that is silent during its first record of an inherited session. The random test lost its exemption for this. A paused backup stayed unknown if the first server answered again by then, so a session's record
+now gets a mark before its first update goes to a backup. That is one more write for each session and failure of the first server.

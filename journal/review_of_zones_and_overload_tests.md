@@ -53,6 +53,6 @@ The dilated run did not judge `epoch_order`. The limit of 6,000 dials a second i
 - The policer test also bounds its first 20 s again, as a known issue, and the three zone seeds are stored plans that must fail.
 - `data_cap_is_exceeded` runs its irtt server with `-i 0`. That server had dropped the burst that follows a failover's pause of about 120 ms, and had logged exactly
   as many drops as the call lost. A second model checked the change: the expected loss is still 0, but the script no longer limits that pause by accident.
-- The two intermittent scripts still have no bound, and the excuses for a dead bucket and for a missing lease are still wider than their proofs.
+- The two intermittent scripts still have no bound. A gateway's fault now ends the excuse for a dead bucket only if it outlasts the detection or ends the tenure, and only the stall rule reads that a lease is impossible.
 - `zone_failure_stalls_sites --backbone` failed once in CI, with every stall within its limit. Before the fault, one of four servers on three shared CPUs was not ready, and
   `status` reported that risk. Why it was not ready is unknown. The set-up now waits until all servers are ready, and logs any that is not. No second model has checked this change.

@@ -1,0 +1,38 @@
+# Why `zones` plans miss a time limit
+
+**Problem.** About 1 in 55 `zones` seeds missed a time limit, and the goal is under 1 in 1,000. All figures are simulated
+(`stackbond-lab simulate-random --plans zones`). The late seeds were sorted by their logs.
+
+## Causes that are fixed
+
+| Cause | Rule |
+|---|---|
+| Two sides that both could not end a lease evicted each other in turn. | Members that cannot serve yield only to a *qualified* challenger, which has a gateway and over a third of the servers. |
+| A side waited out its hold-down, although no member worked. | An unanswered challenge ends the hold-down. |
+| The larger side won, although its gateways had no trunk or no path to the core. | A gateway's heartbeat to the witnesses says so, and such a gateway does not count for its side. |
+| The owners of a cut-off zone kept answering their sites, which therefore did not search. | A holder without lease, ledger and enough witnesses ends its terms. |
+| A server without the ledger stayed a member for 5 s. | That time only has to cover the return from an outage of the whole ledger. Otherwise it is 1.5 s. |
+| A holder whose trunks failed handed over to a standby that had failed too, which cost 2.2 s. | A handover needs a recent grant, and no restart delay follows its timeout. |
+| Delays for ranking added up to over 3 s. | A drained gateway waits 500 ms, and a side with at most a third of the members 1.1 s. |
+
+Of 111 seeds that failed before, 29 pass.
+
+## What remains
+
+These are the 59 late seeds of 4,000 from 2004000001, on a build with the first two rules.
+
+| Seeds | Cause | Verdict |
+|---|---|---|
+| About 26 | No side has over a third of the servers, or the ledger's quorum. | The guarantees exclude it, and the checker does not. A side with a third cannot know that the old lease has ended. |
+| About 7 | A geostationary site joins while half of the servers are down. | Each attempt takes 0.6 s and reaches a working server by chance. |
+| About 7 | Two holders fail in a row. | Each takeover is within the limit, and their sum is not. |
+| About 4 | The gateway of the larger side has no path to the core. | Since fixed. |
+| About 4 | Members without the ledger count for the size of their side. | Open |
+| 11 | A slow ledger, and single cases | Open |
+
+| Option for the first class | Verdict |
+|---|---|
+| Excuse it in the checker | Rejected. It would hide the stalls that follow such a period. |
+| Witnesses that reach the ledger vote through it | Not built. It would help about 21 of the 26, and adds a second path to the rule that keeps two holders apart. |
+
+The goal is missed. Even without the first class, about 1 in 120 seeds would be late. [seed_gate.md](seed_gate.md) has the counts.

@@ -1,0 +1,20 @@
+# Each agent leaves a lossy published port
+
+Supersedes the demotion by the sites' votes in [tunnel_loss.md](tunnel_loss.md).
+
+**Problem.** A server that dropped most datagrams to its published port was demoted only if three sites lost theirs. With fewer, their channels stayed
+lossy, although the same modem is lossless through another server. And three subscribers could demote a server by dropping their own datagrams.
+
+| Option | Verdict |
+|---|---|
+| Peers probe the published port | They cross the fabric, not the uplink, and find only a firewall rule. |
+| The ingress server drops a lossy channel, so that it searches | A bad modem would then lose all service on every server. |
+| A higher number of votes | It makes the first fault worse, and the second only more expensive. |
+| The agent tries another source port, and the votes demote nobody | Chosen. A subscriber can move only its own channels. |
+
+The agent changes the port when 12 of a channel's last 32 datagrams are lost in at least three runs, so that one interruption does not count. After six
+tries it continues once a minute, because the modem is then the likely cause.
+
+`status` names the server for 300 s if two sites have lost datagrams there and the peers' sites have not. One site cannot show that: its loss may have ended just as it left.
+
+**Result.** In one run each of the two `lossy_published_port*` scripts (real processes, a busy machine), no packet was missing and the longest delay was 235 ms.
