@@ -8,7 +8,7 @@ stackbond_add_tests(simulator stackbond_simulator)
 set(faults_options --count 3000 --max-late-percent 1)
 set(core_options --count 500 --max-late-percent 2)
 set(drains_options --count 300)
-set(zones_options --count 300 --max-late-percent 5)
+set(zones_options --count 300 --max-late-percent 3.5)
 if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   set(faults_options --count 300 --max-late-percent 2.5)
   set(core_options --count 50 --max-late-percent 6)
@@ -35,7 +35,7 @@ add_test(NAME Simulator.GivesTheSameResultInEveryProcess
 set_tests_properties(Simulator.PassesRegressionSeeds Simulator.PassesStoredPlans
   Simulator.GivesTheSameResultInEveryProcess PROPERTIES LABELS simulator)
 # The gate of the stored plans tolerates some late seeds. These plans missed a time limit with every seed, and may not.
-set(strict_plan_files larger_side_has_no_trunks site_stays_at_cut_off_zone)
+set(strict_plan_files larger_side_has_no_trunks partition_overlaps_ledger_filter site_stays_at_cut_off_zone)
 list(TRANSFORM strict_plan_files REPLACE ".+" "${CMAKE_CURRENT_SOURCE_DIR}/plans/\\0.json")
 add_test(NAME Simulator.PassesStoredPlansInTime COMMAND stackbond-lab simulate-plan --count 8 ${strict_plan_files})
 set_tests_properties(Simulator.PassesStoredPlansInTime PROPERTIES LABELS simulator)
