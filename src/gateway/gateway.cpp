@@ -271,6 +271,8 @@ class Gateway::Impl {
         if (entry == shards_.end() || standby_streams_.contains(stream_id)) return;
         if constexpr (std::is_same_v<Record, standby::PositionReport>) {
           is_accepted = entry->second.handle_position_report(stream, record);
+        } else if constexpr (std::is_same_v<Record, standby::PositionRequest>) {
+          entry->second.handle_position_request(record);
         } else if constexpr (std::is_same_v<Record, standby::ForwardingStart>) {
           is_accepted = entry->second.handle_forwarding_start(stream_id, stream, record);
           if (is_accepted) standby_streams_.emplace(stream_id, &entry->second);

@@ -153,6 +153,9 @@ TEST(StreamFormat, KeepsTheRecordsOfAStandby) {
       "standby.position_report",
       standby::PositionReport{
           .shard_id = stored_shard, .tenure = stored_incarnation, .positions = {position}, .is_last = true});
+  expect_stored_record<StandbyRecords>(
+      "standby.position_request",
+      standby::PositionRequest{stored_shard, stored_incarnation, SocketAddress::parse("192.0.2.1:7").value()});
 }
 
 TEST(StreamFormat, KeepsTheRecordsOfAHolder) {

@@ -9,7 +9,7 @@ from fixture.audit_faults import parse_faults
 from fixture.audit_group import Site
 from fixture.audit_rounds import Audit
 from fixture.recorded_group import subtract_counters
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 
 
 def check_promise() -> tuple[bool, str]:
@@ -23,7 +23,9 @@ def check_promise() -> tuple[bool, str]:
     # The agent's queue may drop what waits during the stall.
     lost_count = sum(len(flow.stream.list_missing_numbers()) for flow in flows)
     lost_count -= sum(row.get("queue_dropped", 0) for row in counters)
-    return lost_count == 0, format_result("0 lost upstream packets", f"{lost_count}, with the counters {counters}")
+    duplicate_count = sum(flow.stream.count_duplicates() for flow in flows)
+    result = f"{lost_count} and {duplicate_count}, with the counters {counters}"
+    return lost_count == duplicate_count == 0, format_result("0 lost and 0 duplicate upstream packets", result)
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

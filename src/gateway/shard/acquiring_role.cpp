@@ -63,7 +63,13 @@ AcquiringRole::AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> pred
       is_own_state_(previous_holder_id_ == shard.get_self_id() && shard.replicated_tenure == previous_tenure_),
       start_time_(shard.context.now) {
   if (source_ == ledger::ShardRecord::REPLICA) shard.replicator.start_recovery(/*is_exact=*/is_own_state_);
-  if (!predecessor_) shard.context.forwarder.get_write_bounds(shard.id) = WriteBounds(get_replaced_tenure(shard));
+  const bool follows_restore = restored_tenure_ != Incarnation{};
+  if (follows_restore && previous_holder_id_ != shard.get_self_id())
+    restored_holder_address_ = SocketAddress::parse(shard.record.get_record().trunk_address());
+  if (!predecessor_) {
+    shard.context.forwarder.get_write_bounds(shard.id) =
+        WriteBounds(follows_restore ? restored_tenure_ : get_replaced_tenure(shard));
+  }
   // The previous holder may have delivered later packets than those that arrived before it stopped, or during a stall.
   const TimePoint stop_time = source_ == ledger::ShardRecord::REPLICA ? shard.last_grant_time : distant_past;
   if (!predecessor_)
@@ -153,6 +159,10 @@ TimePoint AcquiringRole::poll() {
       continue;
     shard_.context.forwarder.get_write_bounds(shard_.id).set_report_deadline(find_last_grant_time(lease) +
                                                                              position_report_timeout);
+  }
+  if (restored_holder_address_) {
+    shard_.position_reporter.request_positions(restored_tenure_, *restored_holder_address_);
+    shard_.context.forwarder.get_write_bounds(shard_.id).set_report_deadline(now + standby::lease_duration);
   }
   phase_ = Phase::ready;
   return now;

@@ -75,6 +75,7 @@ class AcquiringRole {
   GatewayId previous_holder_id_;
   Incarnation previous_tenure_;
   Incarnation restored_tenure_;
+  std::optional<SocketAddress> restored_holder_address_;
   Incarnation tenure_;
   ledger::ShardRecord::Source source_;
   bool is_own_state_;

@@ -8,9 +8,10 @@ constexpr size_t max_positions_per_report = 4096;
 
 }  // namespace
 
-void PositionReporter::collect_positions(Incarnation tenure) {
+void PositionReporter::collect_positions(Incarnation tenure, std::optional<SocketAddress> successor_address) {
   stream_.reset();
   tenure_ = tenure;
+  successor_address_ = successor_address;
   positions_.clear();
   const EpochFence& fence = context_.forwarder.get_fence(shard_id_);
   for (const FencedBundle& bundle : fence.get_bundles()) {
@@ -20,9 +21,15 @@ void PositionReporter::collect_positions(Incarnation tenure) {
   expiry_time_ = fence.get_bundle_count() > 0 ? context_.now + timing::resume_limit : distant_past;
 }
 
+void PositionReporter::request_positions(Incarnation tenure, const SocketAddress& address) {
+  const standby::PositionRequest request{shard_id_, tenure, context_.options.get_own_address()};
+  request_stream_.emplace(context_, address, StreamPurpose::standby, standby::StandbyRecords::encode_message(request),
+                          [](ByteView) { return false; });
+}
+
 TimePoint PositionReporter::send_positions(const ShardRecordCopy& record) {
   const TimePoint now = context_.now;
-  if (now >= expiry_time_ || record.get_holder_id() == context_.options.gateway_id) {
+  if (now >= expiry_time_ || (!successor_address_ && record.get_holder_id() == context_.options.gateway_id)) {
     stream_.reset();
     positions_.clear();
     return no_deadline;
@@ -30,7 +37,8 @@ TimePoint PositionReporter::send_positions(const ShardRecordCopy& record) {
   if (stream_ && !stream_->is_closed() && now < stream_->get_receive_time() + standby::lease_duration)
     return stream_->get_receive_time() + standby::lease_duration;
   if (now < retry_time_) return retry_time_;
-  if (const std::optional<SocketAddress> address = SocketAddress::parse(record.get_record().trunk_address()))
+  if (const auto address =
+          successor_address_ ? successor_address_ : SocketAddress::parse(record.get_record().trunk_address()))
     stream_.emplace(context_, *address, StreamPurpose::standby, encode_batch(),
                     [this](ByteView) { return handle_answer(); });
   return retry_time_ = now + standby::response_timeout;

@@ -11,8 +11,11 @@ class PositionReporter {
  public:
   PositionReporter(ShardContext& context, ShardId shard_id) : context_(context), shard_id_(shard_id) {}
 
-  // Requires that the forwarder has closed the shard, and that this gateway never serves `tenure` again.
-  void collect_positions(Incarnation tenure);
+  // Requires that the forwarder has ended the shard's terms, and that this gateway never serves `tenure` again.
+  // Without `successor_address`, the positions go to the holder in the shard's record.
+  void collect_positions(Incarnation tenure, std::optional<SocketAddress> successor_address = std::nullopt);
+  // Asks the gateway at `address` for the positions of `tenure`, whose lease must have ended.
+  void request_positions(Incarnation tenure, const SocketAddress& address);
   TimePoint send_positions(const ShardRecordCopy& record);
   // Returns whether the successor has every position, or needs them no more.
   [[nodiscard]] bool is_finished() const { return positions_.empty(); }
@@ -25,11 +28,13 @@ class PositionReporter {
   ShardContext& context_;
   ShardId shard_id_;
   Incarnation tenure_{};
+  std::optional<SocketAddress> successor_address_;
   // Those that the successor has not answered. A batch consists of the last ones.
   std::vector<standby::FinalPosition> positions_;
   TimePoint expiry_time_ = distant_past;
   TimePoint retry_time_ = distant_past;
   std::optional<OutgoingStream> stream_;
+  std::optional<OutgoingStream> request_stream_;
 };
 
 }  // namespace stackbond

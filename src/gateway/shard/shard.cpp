@@ -335,6 +335,12 @@ bool Shard::handle_position_report(SecureStream& stream, const standby::Position
   return true;
 }
 
+void Shard::handle_position_request(const standby::PositionRequest& request) {
+  if (request.tenure != served_tenure_) return;
+  if (is_serving()) context_.forwarder.close_terms(state_.id);
+  state_.position_reporter.collect_positions(request.tenure, request.successor_address);
+}
+
 StandbyLink* Shard::find_standby_link(StreamId stream_id) const {
   StandbyLink* link = nullptr;
   if (const auto* holder = std::get_if<HolderRole>(&role_)) link = holder->find_link();

@@ -56,6 +56,7 @@ class Shard {
   void handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer);
   // These three return false if the stream should be closed.
   bool handle_position_report(SecureStream& stream, const standby::PositionReport& report);
+  void handle_position_request(const standby::PositionRequest& request);
   bool handle_forwarding_start(StreamId stream_id, SecureStream& stream, const standby::ForwardingStart& start);
   bool handle_gateway_message(StreamId stream_id, SecureStream& stream, ByteView message);
   void handle_stream_closed(StreamId stream_id);

@@ -46,6 +46,7 @@ class StandbyLink {
   void handle_record(const standby::Offer& /*offer*/) {}
   void handle_record(const standby::ForwardingStart& /*start*/) {}
   void handle_record(const standby::PositionReport& /*report*/) {}
+  void handle_record(const standby::PositionRequest& /*request*/) {}
   TimePoint poll_replication();
   TimePoint send_keepalive();
   void send_bundles(size_t max_count);

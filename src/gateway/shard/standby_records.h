@@ -1,7 +1,7 @@
 #pragma once
 
 // The records between the gateway that holds a shard and the other gateways, in the encoding of a trunk. The other
-// gateway connects, and starts with an Offer, a ForwardingStart or a PositionReport.
+// gateway connects, and starts with an Offer, a ForwardingStart, a PositionReport or a PositionRequest.
 
 #include "base/timing.h"
 #include "gateway/shard/role_placement.h"
@@ -86,6 +86,15 @@ struct PositionReport {
   STACKBOND_FIELDS(shard_id, tenure, positions, is_last);
 };
 
+// From the first holder in a restored ledger, once the lease of `tenure` has ended. The holder of that tenure may not
+// have reached that ledger yet. It closes the connection, and sends its PositionReport to `successor_address`.
+struct PositionRequest {
+  ShardId shard_id{};
+  Incarnation tenure{};
+  SocketAddress successor_address;
+  STACKBOND_FIELDS(shard_id, tenure, successor_address);
+};
+
 // The receiver closes the connection.
 struct Refusal {
   STACKBOND_FIELDS();
@@ -149,7 +158,8 @@ struct HandoverAborted {
   STACKBOND_FIELDS();
 };
 
-using StandbyRecords = RecordList<Offer, Grant, ForwardingStart, HandoverCommitted, HandoverAborted, PositionReport>;
+using StandbyRecords =
+    RecordList<Offer, Grant, ForwardingStart, HandoverCommitted, HandoverAborted, PositionReport, PositionRequest>;
 using HolderRecords = RecordList<Refusal, Heartbeat, BundleState, Handover>;
 
 }  // namespace stackbond::standby
