@@ -150,6 +150,7 @@ def parse_options() -> argparse.Namespace:
                         help="added to the round trip of each channel in the random sets with odd numbers")
     parser.add_argument("--directions", nargs="+", choices=DIRECTIONS, default=DIRECTIONS)
     parser.add_argument("--cases", nargs="+", choices=(*SENDERS, *SITE_CASES), default=(*SENDERS, *SITE_CASES))
+    parser.add_argument("--cases-per-set", type=int, help="runs a random sample of each set's directions and cases")
     parser.add_argument("--duration-s", type=int, default=30, choices=range(10, 3601), metavar="SECONDS",
                         help="of a long transfer or a call; it also limits the objects")
     parser.add_argument("--warm-up-s", type=int, default=3,
@@ -168,10 +169,11 @@ def main() -> None:
     with (tempfile.TemporaryDirectory(prefix="stackbond-sets-") as directory,
           ThreadPoolExecutor(options.jobs) as executor):
         paths = options.scenarios or draw_scenarios(options, Path(directory))
-        for site in [SiteDirection(path, direction) for path in paths for direction in options.directions]:
-            for case in options.cases:
-                if case == "quic-go" and site.direction == "up":
-                    continue
+        generator = random.Random(options.seed)
+        for path in paths:
+            cases = [(SiteDirection(path, direction), case) for direction in options.directions
+                     for case in options.cases if (case, direction) != ("quic-go", "up")]
+            for site, case in generator.sample(cases, min(options.cases_per_set or len(cases), len(cases))):
                 judge = (functools.partial(judge_transfers, options, site, case) if case in SENDERS else
                          functools.partial(SITE_CASES[case], options.lab_program, site, options.seed,
                                            options.duration_s, options.warm_up_s))

@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint8_t tcp_protocol = 6;
 constexpr uint8_t udp_protocol = 17;
+constexpr uint8_t esp_protocol = 50;
 constexpr uint8_t expedited_traffic_class = 46 << 2;
 constexpr size_t stamp_offset = 24;
 constexpr uint16_t quic_port = 443;
@@ -51,6 +52,7 @@ size_t get_segment_size(Transport transport) {
 Bytes make_segment(size_t size, Transport transport, uint16_t port, Stamp stamp) {
   Bytes packet = make_packet(size, transport == Transport::tcp ? tcp_protocol : udp_protocol, port, stamp);
   if (transport == Transport::quic) boost::endian::store_big_u16(&packet[22], quic_port);
+  if (transport == Transport::ipsec) packet[9] = esp_protocol;
   return packet;
 }
 
@@ -219,16 +221,27 @@ void BulkFlow::schedule_timeout_check() {
   });
 }
 
-CubicFlow::CubicFlow(FlowNetwork& network, Side sender, Transport transport) : BulkFlow(network, sender, transport) {
+CubicFlow::CubicFlow(FlowNetwork& network, Side sender, Transport transport, CubicVariant variant)
+    : BulkFlow(network, sender, transport), variant_(variant) {
   send_segments();
 }
 
 void CubicFlow::send_segments() {
-  while (has_window(window_)) send_segment();
+  const TimePoint now = get_network().get_time();
+  const Duration gap = variant_ < CubicVariant::ngtcp2 ? 0s : scale_duration(mean_rtt_, 0.8 / window_);
+  for (; has_window(window_) && next_send_time_ <= now; send_segment())
+    next_send_time_ = std::max(next_send_time_, now - std::max<Duration>(10 * gap, 2ms)) + gap;
+  if (!has_window(window_) || std::exchange(is_send_scheduled_, true)) return;
+  get_network().schedule_action(std::max(next_send_time_, now + 1ms), [this] {
+    is_send_scheduled_ = false;
+    send_segments();
+  });
 }
 
 void CubicFlow::handle_ack(const Ack& ack) {
   min_rtt_ = std::min(min_rtt_, ack.rtt);
+  mean_rtt_ += (ack.rtt - mean_rtt_) / (mean_rtt_ == 0s ? 1 : 8);
+  if (get_acked_end() > round_end_) start_round();
   if (get_acked_end() <= recovery_end_) return;
   if (ack.has_loss) {
     reduce_window();
@@ -239,19 +252,44 @@ void CubicFlow::handle_ack(const Ack& ack) {
 
 void CubicFlow::grow_window(uint64_t acked_count, Duration rtt) {
   const auto acked = static_cast<double>(acked_count);
+  if (variant_ == CubicVariant::ngtcp2 && !is_slow_start_ && window_ > 2.89 * max_rate_ * to_seconds(min_rtt_)) return;
   if (is_slow_start_) {
     window_ = std::min(window_ + acked, max_window);
-    const bool is_delayed = rtt > min_rtt_ + std::clamp<Duration>(min_rtt_ / 8, 4ms, 16ms);
-    delayed_sample_count_ = is_delayed && window_ >= 16 ? delayed_sample_count_ + 1 : 0;
-    is_slow_start_ = delayed_sample_count_ < 32;
+    is_slow_start_ = !update_hystart(rtt);
     epoch_start_time_ = get_network().get_time();
     reno_window_ = plateau_window_ = window_;
+    return;
+  }
+  if (variant_ == CubicVariant::quic_go) {
+    if (get_flight_size() + acked + 3 >= window_) window_ += acked / window_;
     return;
   }
   const double elapsed = to_seconds(get_network().get_time() + min_rtt_ - epoch_start_time_);
   reno_window_ += 0.53 * acked / window_;
   const double target = std::max(plateau_window_ + cubic_c * std::pow(elapsed - plateau_time_, 3), reno_window_);
-  window_ = std::min(window_ + std::clamp((target - window_) / window_, 0.0, 0.5) * acked, max_window);
+  const double min_growth = variant_ == CubicVariant::linux_kernel && recovery_end_ == 0 ? 0.05 : 0;
+  window_ = std::min(window_ + std::clamp((target - window_) / window_, min_growth, 0.5) * acked, max_window);
+}
+
+void CubicFlow::start_round() {
+  const TimePoint now = get_network().get_time();
+  const auto segment_count = static_cast<double>(get_acked_end() - std::exchange(round_begin_, get_acked_end()));
+  max_rate_ = std::max(max_rate_, segment_count / to_seconds(std::max(now - round_start_time_, min_rtt_)));
+  round_end_ = get_next_segment();
+  round_start_time_ = train_end_time_ = now;
+  has_prompt_sample_ = false;
+  if (variant_ != CubicVariant::standard) delayed_sample_count_ = 0;
+}
+
+bool CubicFlow::update_hystart(Duration rtt) {
+  const bool is_delayed = rtt > min_rtt_ + std::clamp<Duration>(min_rtt_ / 8, 4ms, 16ms);
+  delayed_sample_count_ = is_delayed && window_ >= 16 ? delayed_sample_count_ + 1 : 0;
+  if (variant_ == CubicVariant::standard) return delayed_sample_count_ >= 32;
+  const TimePoint now = get_network().get_time();
+  has_prompt_sample_ = has_prompt_sample_ || !is_delayed;
+  if (variant_ == CubicVariant::linux_kernel && now - train_end_time_ <= 2ms) train_end_time_ = now;
+  return window_ >= 16 &&
+         (train_end_time_ - round_start_time_ > min_rtt_ / 2 || (!has_prompt_sample_ && delayed_sample_count_ >= 8));
 }
 
 void CubicFlow::reduce_window() {

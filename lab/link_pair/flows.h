@@ -82,8 +82,9 @@ class FrameFlow {
   std::vector<Duration> delays_;
 };
 
-// QUIC uses smaller packets, on UDP port 443. A VPN hides a TCP connection and its handshake in UDP.
-enum class Transport { tcp, quic, vpn };
+// QUIC uses smaller packets, on UDP port 443. A VPN hides a TCP connection and its handshake in UDP. IPsec has no
+// ports, so all its connections share one flow.
+enum class Transport { tcp, quic, vpn, ipsec };
 
 // A model of one connection with delayed ACKs and perfect SACK. A lost segment is not sent again, which does
 // not change the goodput. A derived class adds the congestion control. Windows count segments.
@@ -150,10 +151,22 @@ class BulkFlow {
   uint64_t received_count_ = 0;
 };
 
+// All but the first judge the delay only at the start of each round trip.
+enum class CubicVariant {
+  standard,
+  // It also ends slow start at a long train of ACKs, and grows by 5% per round trip until its first loss.
+  linux_kernel,
+  // It paces, and its window grows only up to 2.89 times its highest rate times its lowest round trip.
+  ngtcp2,
+  // It paces, and grows as Reno does, but only by the ACKs that find the window full.
+  quic_go,
+};
+
 // CUBIC (RFC 9438) with HyStart.
 class CubicFlow final : public BulkFlow {
  public:
-  CubicFlow(FlowNetwork& network, Side sender, Transport transport = Transport::tcp);
+  CubicFlow(FlowNetwork& network, Side sender, Transport transport = Transport::tcp,
+            CubicVariant variant = CubicVariant::standard);
 
  private:
   void send_segments() override;
@@ -161,7 +174,11 @@ class CubicFlow final : public BulkFlow {
   void handle_timeout() override { reduce_window(); }
   void grow_window(uint64_t acked_count, Duration rtt);
   void reduce_window();
+  void start_round();
+  // Returns whether the ACK ends slow start.
+  bool update_hystart(Duration rtt);
 
+  CubicVariant variant_;
   uint64_t recovery_end_ = 0;
   double window_ = 10;
   double plateau_window_ = 0;
@@ -172,6 +189,17 @@ class CubicFlow final : public BulkFlow {
   TimePoint epoch_start_time_;
   Duration min_rtt_ = Duration::max();
   int delayed_sample_count_ = 0;
+  Duration mean_rtt_{};
+  TimePoint next_send_time_ = distant_past;
+  bool is_send_scheduled_ = false;
+  // In segments per second.
+  double max_rate_ = 0;
+  // The current round trip, and the end of the closely spaced ACKs at its start.
+  uint64_t round_begin_ = 0;
+  uint64_t round_end_ = 0;
+  TimePoint round_start_time_;
+  TimePoint train_end_time_;
+  bool has_prompt_sample_ = false;
 };
 
 }  // namespace stackbond::lab

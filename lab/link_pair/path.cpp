@@ -54,6 +54,12 @@ std::optional<TimePoint> Path::transmit(size_t size, TimePoint now) {
   return last_arrival_time_ + (100 * draw_uniform() < options.reorder_percent ? options.reorder_delay : 0ms);
 }
 
+double Path::get_rate_mbps(TimePoint time) const {
+  const auto second = static_cast<uint64_t>(time.time_since_epoch() / 1s);
+  const double draw = static_cast<double>(mix_bits(seed_ + second) >> 11) * 0x1p-53;
+  return options.rate_mbps * (1 + options.rate_variation_percent / 100 * (2 * draw - 1));
+}
+
 void Path::reset_queue(TimePoint now) {
   queue_.clear();
   queued_bytes_ = 0;
@@ -69,9 +75,7 @@ TimePoint Path::get_departure_time(size_t size, TimePoint now) {
     if (remaining <= options.stall_duration) start_us += static_cast<double>(remaining.count());
   }
   if (options.capacity_trace.empty()) {
-    const double draw = static_cast<double>(mix_bits(seed_ + static_cast<uint64_t>(start / 1s)) >> 11) * 0x1p-53;
-    const double rate_mbps = options.rate_mbps * (1 + options.rate_variation_percent / 100 * (2 * draw - 1));
-    idle_time_us_ = start_us + 8 * static_cast<double>(size) / rate_mbps;
+    idle_time_us_ = start_us + 8 * static_cast<double>(size) / get_rate_mbps(TimePoint(start));
   } else {
     idle_time_us_ = get_traced_departure(size, start_us);
   }

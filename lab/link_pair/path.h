@@ -47,6 +47,8 @@ class Path {
 
   // Returns when an IP datagram of `size` bytes that enters at `now` arrives, unless it is dropped.
   std::optional<TimePoint> transmit(size_t size, TimePoint now);
+  // Returns the rate in the second of `time`, unless the path has a trace.
+  [[nodiscard]] double get_rate_mbps(TimePoint time) const;
   // Moves the departure of the queued datagrams' successors to `now`, as a modem does that resets its queue.
   void reset_queue(TimePoint now);
 

@@ -1,5 +1,6 @@
 #include "lab/link_pair/site_targets.h"
 
+#include <numeric>
 #include <stdexcept>
 
 #include "lab/link_pair/bare_channel.h"
@@ -10,9 +11,11 @@ namespace stackbond::lab {
 namespace {
 
 constexpr Duration max_near_skew = 70ms;
-constexpr std::array named_senders{std::pair("cubic", SenderModel{}), std::pair("bbr", SenderModel{.uses_bbr = true}),
-                                   std::pair("quic", SenderModel{.transport = Transport::quic}),
-                                   std::pair("vpn", SenderModel{.uses_bbr = true, .transport = Transport::vpn})};
+constexpr SenderModel linux_cubic{.cubic_variant = CubicVariant::linux_kernel};
+constexpr std::array named_senders{std::pair("cubic", linux_cubic), std::pair("bbr", SenderModel{.uses_bbr = true}),
+                                   std::pair("ngtcp2", SenderModel{false, Transport::quic, CubicVariant::ngtcp2}),
+                                   std::pair("quic-go", SenderModel{false, Transport::quic, CubicVariant::quic_go}),
+                                   std::pair("vpn", SenderModel{.uses_bbr = true, .transport = Transport::ipsec})};
 
 const PathOptions& get_path_options(const SiteCase& site, size_t index) {
   return site.sender == Side::owner ? site.channels[index].down : site.channels[index].up;
@@ -65,6 +68,18 @@ struct BundleRun {
   Workloads workloads;
 };
 
+// Returns the goodput that the channels with `indexes` could have carried in the last `duration`.
+double get_past_ceiling(const SiteCase& site, LinkPair& pair, std::span<const size_t> indexes, Duration duration) {
+  constexpr Duration step = 100ms;
+  double sum = 0;
+  for (const size_t index : indexes) {
+    const Path& path = pair.get_path(site.sender, static_cast<ChannelIndex>(index));
+    for (Duration age = duration; age > 0s; age -= step)
+      sum += get_ceiling(site, index) * path.get_rate_mbps(pair.get_time() - age) / path.options.rate_mbps;
+  }
+  return sum * to_seconds(step) / to_seconds(duration);
+}
+
 struct BareRun {
   BareRun(const SiteCase& site, size_t index)
       : channel(site.channels[index], index, site.seed), workloads(channel, site.seed) {
@@ -98,8 +113,9 @@ std::vector<TargetResult> judge_calls(const SiteCase& site) {
   }
   std::vector<TargetResult> results;
   if (indexes.empty()) return results;
-  for (const auto& [name, model, flow_count] :
-       {std::tuple("call+20cubic", SenderModel{}, 20), {"call+bbr", {.uses_bbr = true}, 1}, {"call+cubic", {}, 1}}) {
+  for (const auto& [name, model, flow_count] : {std::tuple("call+20cubic", linux_cubic, 20),
+                                                {"call+bbr", {.uses_bbr = true}, 1},
+                                                {"call+cubic", linux_cubic, 1}}) {
     BundleRun run(site);
     const FrameFlow& call = run.workloads.start_frames(site.sender, rate_mbps, 30, rate_mbps < 1.5 ? 500 : 1178);
     run.workloads.start_frames(get_peer(site.sender), 0.08, 50, 200);
@@ -125,6 +141,8 @@ std::vector<TargetResult> judge_calls(const SiteCase& site) {
 
 std::vector<TargetResult> judge_transfers(const SiteCase& site) {
   std::vector<TargetResult> results;
+  std::vector<size_t> all_indexes(site.channels.size());
+  std::iota(all_indexes.begin(), all_indexes.end(), 0);
   const auto add_percent = [&](const std::string& name, double ratio, double min_percent) {
     results.push_back({name, 100 * ratio, 100 * ratio >= min_percent});
   };
@@ -147,15 +165,17 @@ std::vector<TargetResult> judge_transfers(const SiteCase& site) {
     const double bare_mbps = bare.workloads.measure_goodput(20s);
     run.workloads.start_transfer(site.sender, model);
     const double first_mbps = run.workloads.measure_goodput(10s);
+    const double near_mbps = get_past_ceiling(site, run.pair, list_near_indexes(site), 10s);
     const double mbps = (first_mbps + run.workloads.measure_goodput(10s)) / 2;
     add_percent(name + ".percent_of_widest", mbps / bare_mbps, 90);
-    add_percent(name + ".first_10_s_percent_of_near", first_mbps / get_near_ceiling(site), 80);
+    add_percent(name + ".first_10_s_percent_of_near", first_mbps / near_mbps, 80);
     run.workloads.stop_flows();
     run.workloads.start_transfer(site.sender, model);
     const double start_mbps = run.workloads.measure_goodput(5s);
     const double repeated_mbps = run.workloads.measure_goodput(15s);
     add_percent(name + ".repeated_percent_of_widest", (start_mbps + 3 * repeated_mbps) / 4 / bare_mbps, 90);
-    add_percent(name + ".repeated_percent_of_all", repeated_mbps / get_goodput_ceiling(site.channels, site.sender), 85);
+    add_percent(name + ".repeated_percent_of_all", repeated_mbps / get_past_ceiling(site, run.pair, all_indexes, 15s),
+                85);
     run.finish();
   }
   return results;

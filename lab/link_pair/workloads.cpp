@@ -15,7 +15,7 @@ BulkFlow& Workloads::start_transfer(Side sender, SenderModel model) {
   if (model.uses_bbr) {
     transfers_.push_back(std::make_unique<BbrFlow>(network_, sender, seed_ + transfers_.size(), model.transport));
   } else {
-    transfers_.push_back(std::make_unique<CubicFlow>(network_, sender, model.transport));
+    transfers_.push_back(std::make_unique<CubicFlow>(network_, sender, model.transport, model.cubic_variant));
   }
   return *transfers_.back();
 }

@@ -9,6 +9,7 @@ namespace stackbond::lab {
 struct SenderModel {
   bool uses_bbr = false;
   Transport transport = Transport::tcp;
+  CubicVariant cubic_variant = CubicVariant::standard;
 };
 
 // Runs workloads one after another on a LinkPair or a BareChannel. It must exist for as long as the network runs.

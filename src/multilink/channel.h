@@ -7,6 +7,7 @@
 #include "multilink/arrival_log.h"
 #include "multilink/channel_sender.h"
 #include "multilink/link_options.h"
+#include "multilink/parity_group.h"
 #include "multilink/path_state.h"
 
 namespace stackbond {
@@ -42,6 +43,8 @@ struct Channel {
     path.reset();
     arrivals = {};
     partial.reset();
+    sent_parity.reset();
+    received_parity.reset();
     idle_sample_count = 0;
     is_joined = needs_answer = needs_null_datagram = false;
     answer_deadline = no_deadline;
@@ -76,8 +79,11 @@ struct Channel {
   TimePoint answer_deadline = no_deadline;
   TimePoint last_receive_time;
   TimePoint last_send_time;
-  // The rest of the packet that a slow channel has begun.
+  // The rest of the packet that the channel has begun behind the head of the queue.
   std::optional<Transmission> partial;
+  // Each is set only while its direction uses parity.
+  std::unique_ptr<ParityGroup> sent_parity;
+  std::unique_ptr<ParityGroup> received_parity;
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
   uint64_t sent_datagrams = 0;

@@ -169,6 +169,8 @@ void ChannelSender::handle_timeout(TimePoint now) {
   if (is_stalled_) return;
   is_stalled_ = true;
   is_stall_confirmed_ = false;
+  // A thin line times out while its rate is only a guess.
+  has_carried_data_ = has_carried_data_ && controller_.is_measured();
   controller_.restart_interval();
   stall_time_ = get_recent_stall_time(now);
   add_penalty(stall_cost + get_penalty(now) / 2, now);
@@ -186,6 +188,15 @@ Duration ChannelSender::get_failure_cost(TimePoint now) const {
 Duration ChannelSender::get_recent_stall_time(TimePoint now) const {
   if (stall_time_ == Duration::zero() || now - penalty_time_ > 10 * stall_half_life) return {};
   return scale_duration(stall_time_, get_decay(now - penalty_time_, stall_half_life));
+}
+
+bool ChannelSender::needs_parity(TimePoint now) const {
+  return random_loss_count_ > 0 && was_recently_full(now) &&
+         controller_.get_capacity() * to_seconds(get_base_feedback_delay()) > min_parity_group_count * max_packet_size;
+}
+
+size_t ChannelSender::get_prompt_size() const {
+  return static_cast<size_t>(controller_.get_capacity() * to_seconds(burst_duration) / 2);
 }
 
 double ChannelSender::get_recent_loss_fraction(TimePoint now) const {
@@ -291,10 +302,10 @@ void ChannelSender::handle_arrival(const SentDatagram& datagram, TimePoint arriv
   sample_.delay = std::max(delay - datagram.burst_time, sample_.base_delay);
   controller_.add_sample(sample_, get_base_feedback_delay(), now);
   sample_ = {};
-  count_random_losses(delay, elapsed);
+  count_random_losses(delay, elapsed, now);
 }
 
-void ChannelSender::count_random_losses(Duration delay, Duration elapsed) {
+void ChannelSender::count_random_losses(Duration delay, Duration elapsed, TimePoint now) {
   constexpr float harmful_loss_fraction = 0.0015;
   const uint8_t loss_count = std::exchange(sample_loss_count_, 0);
   // The counts cover thousands of datagrams, or the last seconds of a light load.
@@ -304,6 +315,10 @@ void ChannelSender::count_random_losses(Duration delay, Duration elapsed) {
   random_loss_count_ = random_loss_count_ < 0.01F ? 0 : random_loss_count_ * factor;
   const bool is_delayed = delay - base_delay_.get_minimum() > 2 * controller_.get_tolerated_delay();
   if (!is_delayed) random_loss_count_ += loss_count;
+  if (!is_delayed && !is_stalled_ && loss_count > 2) {
+    stall_time_ = std::max(get_recent_stall_time(now), get_base_feedback_delay());
+    add_penalty(0ms, now);
+  }
   is_stall_confirmed_ = is_stall_confirmed_ || is_delayed || loss_count > 0;
   // Two losses may be chance.
   const float harmful_count = harmful_loss_fraction * result_count_;

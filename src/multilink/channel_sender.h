@@ -9,6 +9,9 @@
 
 namespace stackbond {
 
+// Parity adds at most one datagram to this many.
+inline constexpr size_t min_parity_group_count = 10;
+
 // The sending direction of one channel: its measurements, pacing and timeouts.
 class ChannelSender {
  public:
@@ -70,12 +73,13 @@ class ChannelSender {
   // Returns whether the latest sample has waited behind traffic that is not the link's.
   [[nodiscard]] bool has_foreign_queue() const { return has_foreign_queue_; }
   [[nodiscard]] bool is_waiting() const { return is_waiting_; }
-  // Returns when data has last waited for the channel.
-  [[nodiscard]] TimePoint get_waiting_time() const { return waiting_time_; }
+  // Returns whether data has waited for the channel within the last seconds.
+  [[nodiscard]] bool was_recently_full(TimePoint now) const { return now - waiting_time_ < MinimumFilter::period; }
   [[nodiscard]] bool has_data_in_flight() const { return log_.get_in_flight_bytes() > 0; }
   [[nodiscard]] bool has_delay() const { return forward_delay_.is_known(); }
   // Returns whether a receipt has confirmed a datagram in this term.
   [[nodiscard]] bool is_confirmed() const { return forward_delay_.has_sample(); }
+  [[nodiscard]] uint64_t get_next_number() const { return log_.get_next_number(); }
   [[nodiscard]] bool has_sent() const { return log_.get_next_number() > 0; }
   // Returns the one-way delay plus the expected cost of losses and stalls. Only differences are meaningful.
   [[nodiscard]] Duration get_expected_delay(TimePoint now) const;
@@ -83,7 +87,11 @@ class ChannelSender {
   [[nodiscard]] Duration get_failure_cost(TimePoint now) const;
   // Returns whether so many recent datagrams were lost without a queue that over 1% of a call would wait for repairs.
   [[nodiscard]] bool has_random_loss() const { return has_random_loss_; }
-  // Returns about the length of the stalls of the last minute.
+  // Returns whether the channel is full and loses datagrams, and parity would replace one sooner than a repair.
+  [[nodiscard]] bool needs_parity(TimePoint now) const;
+  // Returns how many bytes the channel sends in so little time that a real-time packet may wait for them.
+  [[nodiscard]] size_t get_prompt_size() const;
+  // Returns about the length of the stalls of the last minute. A burst of losses is a stall of one round trip.
   [[nodiscard]] Duration get_recent_stall_time(TimePoint now) const;
   // Returns the usual time from sending a datagram to its receipt, excluding the receiver's receipt delay.
   [[nodiscard]] Duration get_feedback_delay(TimePoint now) const;
@@ -119,7 +127,7 @@ class ChannelSender {
   [[nodiscard]] Duration get_data_timeout() const;
   void handle_result(const SentDatagram& datagram, bool is_delivered, TimePoint now);
   void handle_arrival(const SentDatagram& datagram, TimePoint arrival_time, TimePoint now);
-  void count_random_losses(Duration delay, Duration elapsed);
+  void count_random_losses(Duration delay, Duration elapsed, TimePoint now);
   void add_penalty(Duration penalty, TimePoint now);
   [[nodiscard]] Duration get_penalty(TimePoint now) const;
 

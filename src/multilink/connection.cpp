@@ -147,6 +147,10 @@ ReceiveResult Connection::handle_datagram(const ChannelHeader& header, ByteView 
   apply_role_frames(frames, now);
   if (frames.receipt && apply_receipt(channel, *frames.receipt, frames.flags, now)) paths_.handle_progress(header, now);
   receiver_.apply_frames(channel, number, frames, is_oversized, now - queue_delay, now);
+  if (frames.parity || channel.received_parity) {
+    receiver_.apply_parity(channel, number, ByteView(plaintext).first(datagram.size() - datagram_overhead),
+                           frames.parity, now);
+  }
   return {.is_newest = is_newest,
           .is_answer = frames.flags.is_answer,
           .has_new_document = frames.document && documents_.apply_frame(*frames.document)};
@@ -405,7 +409,7 @@ Channel* Connection::select_control_channel(TimePoint now) {
   uses_second_control_channel_ = !uses_second_control_channel_;
   const ChannelSnapshot& first = schedule.assignments.front().channel;
   Channel* selected = nullptr;
-  for (const auto& [candidate, is_slow, threshold_bytes] : schedule.assignments) {
+  for (const auto& [candidate, is_slow, threshold] : schedule.assignments) {
     if (candidate.policy != first.policy) continue;
     // A channel that is slow only because of its past failures can replace silent ones.
     if (is_slow && (selected != nullptr || candidate.delay - candidate.failure_cost > first.delay + max_control_skew))
@@ -462,6 +466,7 @@ ChannelBurst Connection::open_burst(Channel& channel, const ChannelSender::Burst
                                                                    .is_probe = datagram.flags.is_probe,
                                                                    .is_mtu_probe = datagram.is_mtu_probe},
                                                       {datagram.pieces.data(), datagram.pieces.size()});
+  if (channel.sent_parity && !channel.sent_parity->add_datagram(number, plaintext)) channel.sent_parity.reset();
   channel.sent_bytes += size;
   ++channel.sent_datagrams;
   channel.last_send_time = burst.pacing.now;
@@ -470,7 +475,8 @@ ChannelBurst Connection::open_burst(Channel& channel, const ChannelSender::Burst
 }
 
 SettingsFrame Connection::make_settings(const HintsFrame& hints) const {
-  SettingsFrame settings{.is_fifo = options_.queue_discipline == QueueDiscipline::fifo, .uses_late_binding = true};
+  SettingsFrame settings{
+      .is_fifo = options_.queue_discipline == QueueDiscipline::fifo, .uses_late_binding = true, .accepts_parity = true};
   for (const auto& channel : channels_) {
     if (!channel->is_active()) continue;
     // Without a round-trip time the owner sends no data on the channel before it has measured it.

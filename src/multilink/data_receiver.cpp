@@ -36,14 +36,9 @@ void DataReceiver::apply_frames(Channel& channel, uint64_t number, const Frames&
                                 TimePoint arrival_time, TimePoint now) {
   const bool has_data = !frames.fragments.empty() || !frames.bindings.empty();
   const bool ends_interruption = has_data && now - last_data_time_ > min_interruption;
-  const SequenceNumber previous_sequence = reassembler_.get_next_sequence();
   if (has_data && now - std::exchange(last_data_time_, now) > max_dense_gap) burst_start_time_ = now;
-  bool is_stored = !is_oversized;
-  // Bindings go first, because they let the fragments behind them be delivered without a copy.
-  for (const BindingFrame& binding : frames.bindings) is_stored = reassembler_.add_binding(binding, now) && is_stored;
-  for (const FragmentFrame& fragment : frames.fragments)
-    is_stored = reassembler_.add_fragment(fragment, now) && is_stored;
-  if (ends_interruption || reassembler_.get_next_sequence() > previous_sequence) gap_restart_time_ = now;
+  const bool is_stored = add_data_frames(frames, now) && !is_oversized;
+  if (ends_interruption) gap_restart_time_ = now;
   const bool has_new_gap = channel.arrivals.add_datagram(number, is_stored, has_data, arrival_time, now);
   if (frames.payload_floor) reassembler_.discard_payloads_below(*frames.payload_floor);
   if (frames.floor) {
@@ -53,6 +48,32 @@ void DataReceiver::apply_frames(Channel& channel, uint64_t number, const Frames&
     reassembler_.add_floor(floor, now);
   }
   schedule_receipt(channel, frames.flags.receipt_mode, has_new_gap, now);
+}
+
+bool DataReceiver::add_data_frames(const Frames& frames, TimePoint now) {
+  const SequenceNumber previous_sequence = reassembler_.get_next_sequence();
+  bool is_stored = true;
+  // Bindings go first, because they let the fragments behind them be delivered without a copy.
+  for (const BindingFrame& binding : frames.bindings) is_stored = reassembler_.add_binding(binding, now) && is_stored;
+  for (const FragmentFrame& fragment : frames.fragments)
+    is_stored = reassembler_.add_fragment(fragment, now) && is_stored;
+  if (reassembler_.get_next_sequence() > previous_sequence) gap_restart_time_ = now;
+  return is_stored;
+}
+
+// A recovered datagram is still reported as missing, so the sender measures the loss and repairs what was not stored.
+void DataReceiver::apply_parity(Channel& channel, uint64_t number, ByteView plaintext,
+                                const std::optional<ParityFrame>& parity, TimePoint now) {
+  std::unique_ptr<ParityGroup>& group = channel.received_parity;
+  if (!parity) {
+    if (!group->add_datagram(number, plaintext)) group.reset();
+  } else if (!group) {
+    group = std::make_unique<ParityGroup>(number + 1, now);
+  } else {
+    const ByteView recovered = group->recover_plaintext(number, *parity);
+    if (Frames frames; !recovered.empty() && parse_frames(recovered, frames)) add_data_frames(frames, now);
+    *group = ParityGroup(number + 1, now);
+  }
 }
 
 void DataReceiver::schedule_receipt(const Channel& channel, ReceiptMode mode, bool has_new_gap, TimePoint now) {

@@ -23,6 +23,9 @@ class DataReceiver {
   // Applies the data frames and the floors of the datagram `number`, and schedules its receipt.
   void apply_frames(Channel& channel, uint64_t number, const Frames& frames, bool is_oversized, TimePoint arrival_time,
                     TimePoint now);
+  // Adds a datagram to the channel's parity group, or ends that group with its `parity`.
+  void apply_parity(Channel& channel, uint64_t number, ByteView plaintext, const std::optional<ParityFrame>& parity,
+                    TimePoint now);
   // Returns the next time at which a gap may be skipped.
   TimePoint skip_gaps(TimePoint now);
 
@@ -54,6 +57,8 @@ class DataReceiver {
     uint32_t pending_count = 0;
   };
 
+  // Returns false if a frame could not be stored.
+  bool add_data_frames(const Frames& frames, TimePoint now);
   void schedule_receipt(const Channel& channel, ReceiptMode mode, bool has_new_gap, TimePoint now);
   [[nodiscard]] TimePoint get_gap_deadline() const;
 

@@ -58,18 +58,24 @@ ChannelSnapshot make_snapshot(const Channel& channel, TimePoint now) {
           .is_usable = channel.is_usable(),
           .has_delay = sender.has_delay(),
           .is_in_use = now - channel.last_send_time < max_use_gap,
-          .was_recently_full = now - sender.get_waiting_time() < MinimumFilter::period,
+          .was_recently_full = sender.was_recently_full(now),
           .is_accelerating = controller.is_accelerating(),
           .is_starting = controller.is_starting(),
           .peak_delay = controller.get_peak_delay(),
           .delay = sender.get_expected_delay(now),
           .failure_cost = sender.get_failure_cost(now),
           .has_random_loss = sender.has_random_loss(),
+          .is_variable = controller.is_variable(),
           .recent_stall_time = sender.get_recent_stall_time(now),
           .feedback_delay = sender.get_feedback_delay(now),
           .base_feedback_delay = sender.get_base_feedback_delay(),
           .capacity = controller.get_capacity(),
           .mean_capacity = controller.get_mean_capacity()};
+}
+
+// Requires channel.partial.
+bool can_finish_packet(const Channel& channel) {
+  return channel.is_usable() && channel.is_slow == (channel.partial->kind == Piece::Kind::payload);
 }
 
 bool is_overflow_channel(const Assignment& assignment, const Schedule& schedule) {
@@ -141,10 +147,12 @@ Schedule DataSender::update_schedule(TimePoint now, bool needs_steady_delay) {
     if (is_usable_or_in_grace(*channel, channels_, now)) snapshots.push_back(make_snapshot(*channel, now));
   }
   FlowQueue& queue = source_.get_queue();
-  const QueueSummary summary{.real_time_rate = static_cast<double>(queue.get_real_time_rate()),
-                             .has_tunneled_call = queue.has_tunneled_call(),
-                             .needs_steady_delay = needs_steady_delay,
-                             .needs_metered_channels = saturation_.is_full()};
+  const QueueSummary summary{
+      .real_time_rate = static_cast<double>(queue.get_real_time_rate()),
+      .has_tunneled_call = queue.has_tunneled_call(),
+      .needs_steady_delay = needs_steady_delay,
+      .may_number_ahead = needs_steady_delay && !has_real_time_flow() && source_.get_preloaded_bytes() == 0,
+      .needs_metered_channels = saturation_.is_full()};
   Schedule schedule = make_schedule({snapshots.data(), snapshots.size()}, summary, classes_);
   if (!schedule.assignments.empty()) {
     const bool is_rationed = schedule.assignments.front().channel.policy == ChannelPolicy::rationed;
@@ -188,20 +196,20 @@ bool DataSender::collect_work() {
   for (Channel* const channel : channels_.list_awake()) {
     if (!channel->partial) continue;
     has_work = true;
-    if (!channel->is_usable() || !channel->is_slow)
-      source_.cancel_transmission(*std::exchange(channel->partial, std::nullopt));
+    if (!can_finish_packet(*channel)) source_.cancel_transmission(*std::exchange(channel->partial, std::nullopt));
   }
   return has_work;
 }
 
 TimePoint DataSender::send_by_schedule(const Schedule& schedule, TimePoint now) {
   const bool has_steady_delay = needs_steady_delay();
-  source_.get_queue().set_max_lead(schedule.assignments.back().threshold_bytes);
+  cancel_stranded_packets(schedule);
+  source_.get_queue().set_max_lead(schedule.assignments.back().threshold.bytes);
   const PacketSource::Context context =
       prepare_queue(get_channel(schedule.assignments.front()).sender, schedule.queue_limits, now);
   source_.set_duplicating(schedule.duplicate_channel.has_value());
   const auto get_threshold = [&](const Assignment& assignment) {
-    return now < get_start_time(assignment, schedule) ? PacketSource::infinite_lead : assignment.threshold_bytes;
+    return now < get_start_time(assignment, schedule) ? Threshold{PacketSource::infinite_lead} : assignment.threshold;
   };
   for (const Assignment& assignment : schedule.assignments) {
     Channel& channel = get_channel(assignment);
@@ -227,6 +235,16 @@ TimePoint DataSender::send_by_schedule(const Schedule& schedule, TimePoint now) 
   }
   if (is_queue_drained()) set_light_route(schedule, has_steady_delay);
   return deadline;
+}
+
+void DataSender::cancel_stranded_packets(const Schedule& schedule) {
+  for (Channel* const channel : channels_.list_awake()) {
+    if (channel->partial &&
+        (!can_finish_packet(*channel) || std::ranges::none_of(schedule.assignments, [&](const Assignment& assignment) {
+          return assignment.channel.index == channel->index;
+        })))
+      source_.cancel_transmission(*std::exchange(channel->partial, std::nullopt));
+  }
 }
 
 TimePoint DataSender::get_start_time(const Assignment& assignment, const Schedule& schedule) const {
@@ -255,7 +273,7 @@ bool DataSender::send_on_light_route(TimePoint now) {
       channel.sender.is_ready(now) && source_.has_head_data() &&
       channel.sender.get_expected_delay(now) <= light_route_->max_delay &&
       has_real_time_flow() == light_route_->has_real_time_flow) {
-    send_burst(channel, 0, prepare_queue(channel.sender, light_route_->queue_limits, now));
+    send_burst(channel, {}, prepare_queue(channel.sender, light_route_->queue_limits, now));
     if (is_queue_drained()) return true;
   }
   light_route_.reset();
@@ -301,17 +319,23 @@ PacketSource::Context DataSender::prepare_queue(const ChannelSender& fastest, co
           .abandon_before = abandon_before > outage_end_time_ ? abandon_before : distant_past};
 }
 
-bool DataSender::has_data(const Channel& channel, size_t threshold_bytes) {
-  if (channel.is_slow) return channel.partial || source_.has_deep_data(threshold_bytes);
-  return source_.has_head_data() && source_.get_backlog_bytes() >= threshold_bytes;
+bool DataSender::has_data(const Channel& channel, Threshold threshold) {
+  if (channel.partial) return true;
+  if (channel.is_slow) return source_.has_deep_data(threshold.bytes);
+  if (threshold.numbers_ahead) return source_.has_data_ahead(threshold.bytes);
+  return source_.has_head_data() && source_.get_backlog_bytes() >= threshold.bytes;
 }
 
-void DataSender::send_burst(Channel& channel, size_t threshold_bytes, const PacketSource::Context& context) {
+void DataSender::send_burst(Channel& channel, Threshold threshold, const PacketSource::Context& context) {
   const TimePoint now = context.now;
   const ChannelBurst burst =
       output_.open_burst(channel, channel.sender.start_burst(source_.get_queue().is_in_slow_start(),
                                                              source_.get_queue().get_batch_level(now), now));
-  const size_t max_size = channel.sender.get_max_datagram_size();
+  const bool precedes_call = has_real_time_flow() && !channel.is_slow;
+  const bool uses_parity = precedes_call && is_parity_accepted_ && channel.sender.needs_parity(now);
+  if (!uses_parity) channel.sent_parity.reset();
+  const size_t max_size = channel.sender.get_max_datagram_size() - (uses_parity ? parity_header_size : 0);
+  const size_t max_fill_size = precedes_call ? channel.sender.get_prompt_size() : max_size;
   // The receipt then joins the peer's data, and the shorter mode lets a failed channel time out sooner.
   const ReceiptMode longest_mode = output_.is_peer_dense(now) ? ReceiptMode::normal : ReceiptMode::relaxed;
   bool has_full_datagram = false;
@@ -321,9 +345,11 @@ void DataSender::send_burst(Channel& channel, size_t threshold_bytes, const Pack
     output_.write_common_frames(datagram);
     if (std::exchange(may_piggyback, false)) output_.write_piggybacked_frames(datagram, now);
     if (channel.is_slow) {
-      source_.write_deep_data(threshold_bytes, channel.partial, datagram.writer, datagram.pieces);
+      source_.write_deep_data(threshold.bytes, channel.partial, datagram.writer, datagram.pieces);
+    } else if (channel.partial || threshold.numbers_ahead) {
+      source_.write_data_ahead(context, threshold.bytes, channel.partial, datagram.writer, datagram.pieces);
     } else {
-      source_.write_head_data(context, datagram.writer, datagram.pieces);
+      source_.write_head_data(context, max_fill_size, datagram.writer, datagram.pieces);
     }
     if (datagram.empty()) break;
     datagram.request_receipt(select_receipt_mode(burst, longest_mode));
@@ -334,7 +360,8 @@ void DataSender::send_burst(Channel& channel, size_t threshold_bytes, const Pack
     }
     output_.send_datagram(burst, datagram);
     sent_bytes_ += datagram.size();
-  } while (channel.sender.can_continue_burst(burst.pacing) && has_data(channel, threshold_bytes));
+  } while (channel.sender.can_continue_burst(burst.pacing) && has_data(channel, threshold));
+  if (uses_parity) send_parity(burst);
   // Beyond the first window, the probes would overflow the buffer of a thin line.
   if (has_full_datagram && channel.sender.has_window(now)) send_mtu_probes(channel, now);
 }
@@ -348,6 +375,20 @@ ReceiptMode DataSender::select_receipt_mode(const ChannelBurst& burst, ReceiptMo
     return ReceiptMode::immediate;
   }
   return std::max(burst.channel.sender.select_receipt_mode(burst.pacing), longest_mode);
+}
+
+void DataSender::send_parity(const ChannelBurst& burst) {
+  Channel& channel = burst.channel;
+  const TimePoint now = burst.pacing.now;
+  std::unique_ptr<ParityGroup>& group = channel.sent_parity;
+  if (!group) group = std::make_unique<ParityGroup>(channel.sender.get_next_number(), now);
+  if (group->get_count() < min_parity_group_count || now - group->get_start_time() < immediate_receipt_interval) return;
+  OutgoingDatagram datagram(channel.sender.get_max_datagram_size());
+  write_frame(group->make_frame(datagram.writer.get_remaining_size()), datagram.writer);
+  // The next group starts after this datagram.
+  *group = ParityGroup(channel.sender.get_next_number() + 1, now);
+  output_.send_datagram(burst, datagram);
+  source_.get_queue().charge_transfers(datagram.size());
 }
 
 void DataSender::send_duplicates(Channel& channel, TimePoint now) {

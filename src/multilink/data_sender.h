@@ -37,13 +37,18 @@ class DataSender {
  public:
   DataSender(PacketPool& pool, bool retains_packets, ChannelSet& channels, PacketSourceListener& listener,
              DatagramOutput& output)
-      : channels_(channels), output_(output), source_(pool, retains_packets, listener), is_agent_(retains_packets) {}
+      : channels_(channels),
+        output_(output),
+        source_(pool, retains_packets, listener),
+        is_agent_(retains_packets),
+        is_parity_accepted_(is_agent_) {}
 
   void set_options(const LinkOptions& options) { source_.get_queue().set_options(options); }
   void set_rationed_rate(uint32_t bytes_per_second) {
     rationed_rate_ = bytes_per_second;
     invalidate_schedule();
   }
+  void set_parity_accepted(bool is_accepted) { is_parity_accepted_ = is_accepted; }
   // Makes every retained packet pending.
   void start_term(TimePoint now);
   // Call it when a channel is opened or changes its policy.
@@ -85,7 +90,9 @@ class DataSender {
   [[nodiscard]] bool is_queue_drained() const { return !source_.has_head_data() && source_.get_queue().empty(); }
   // A repair takes the fastest channel, because every flow waits for it.
   [[nodiscard]] bool needs_steady_delay() const {
-    return source_.get_queue().has_timed_packet() && !source_.get_buffer().has_pending();
+    const SendBuffer& buffer = source_.get_buffer();
+    if (source_.has_skipped_packets()) return buffer.get_pending_bytes() == buffer.get_unsent_bytes();
+    return source_.get_queue().has_timed_packet() && !buffer.has_pending();
   }
   [[nodiscard]] bool has_real_time_flow() const { return source_.get_queue().get_real_time_rate() > 0; }
   void sample_unused_channels(TimePoint now);
@@ -99,9 +106,12 @@ class DataSender {
   // Returns the time from which the channel may take further packets.
   [[nodiscard]] TimePoint get_start_time(const Assignment& assignment, const Schedule& schedule) const;
   void charge_overflow(const Schedule& schedule, size_t size, TimePoint now);
-  bool has_data(const Channel& channel, size_t threshold_bytes);
-  void send_burst(Channel& channel, size_t threshold_bytes, const PacketSource::Context& context);
+  // Gives up the partial packets that no channel of `schedule` would finish.
+  void cancel_stranded_packets(const Schedule& schedule);
+  bool has_data(const Channel& channel, Threshold threshold);
+  void send_burst(Channel& channel, Threshold threshold, const PacketSource::Context& context);
   ReceiptMode select_receipt_mode(const ChannelBurst& burst, ReceiptMode longest_mode);
+  void send_parity(const ChannelBurst& burst);
   void send_duplicates(Channel& channel, TimePoint now);
   void send_mtu_probes(Channel& channel, TimePoint now);
 
@@ -109,6 +119,7 @@ class DataSender {
   DatagramOutput& output_;
   PacketSource source_;
   bool is_agent_;
+  bool is_parity_accepted_;
   // Ends with each maintenance, and with each change of the channels.
   std::optional<LightRoute> light_route_;
   ChannelClasses classes_;

@@ -41,6 +41,12 @@ DelayFloor::DelayFloor(TimePoint flow_start_time, bool may_rise, Duration handsh
       may_rise_(may_rise) {}
 
 bool DelayFloor::update(double rate, bool is_heavy, const DelayFloorLimits& limits, TimePoint now) {
+  // A sender that has left slow start early grows slowly, and its window carries more without a hold that does not pay.
+  const bool is_growing = rate > 1.25 * std::exchange(previous_rate_, rate);
+  if (!is_growing && now < onset_time_ && now > onset_time_ - min_rtt_lifetime + 8 * handshake_delay_) {
+    const Duration useful_delay = std::max(limits.get_needed_delay(0.8 * rate), limits.handshake_delay);
+    duration_ = handshake_delay_ = std::min(handshake_delay_, useful_delay);
+  }
   mean_rate_ += (rate - mean_rate_) / 4;
   heavy_update_count_ = is_heavy ? heavy_update_count_ + 1 : 0;
   light_update_count_ = is_heavy ? 0 : light_update_count_ + 1;

@@ -19,6 +19,8 @@ struct DelayFloorLimits {
   Duration rtt{};
   double first_capacity = 0;
   double total_capacity = 0;
+  // The value of FlowLimits::handshake_delay.
+  Duration handshake_delay{};
   // Without the channels that would add little.
   boost::container::static_vector<Step, max_channel_count> steps;
 
@@ -56,6 +58,7 @@ class DelayFloor {
   // The moving average of the load, now and at the latest step.
   double mean_rate_ = 0;
   double step_rate_ = 0;
+  double previous_rate_ = 0;
   // Consecutive updates that were heavy, that were not, and that were well below step_rate_.
   int heavy_update_count_ = 0;
   int light_update_count_ = 0;

@@ -35,6 +35,10 @@ void FlowProfile::add_packet(const FlowIdentity& identity, size_t size, float ma
   has_full_packet_ = has_full_packet_ || size >= min_full_packet_size;
   is_tcp_ = identity.is_tcp;
   is_responsive_ = is_responsive_ || identity.is_tcp || identity.is_handshake;
+  // A SYN in a tunnel is as small as the smallest packets of voice, and a stream of video has no such pause.
+  has_inner_handshake_ = (is_first || gap >= min_sample_duration) && !is_responsive_ && identity.is_timed &&
+                         size < 2 * min_voice_packet_size;
+  may_be_tunnel_ = may_be_tunnel_ || has_inner_handshake_;
   if (is_responsive_ && !identity.is_expedited) {
     has_priority_ = false;
     steady_score_ = 0;

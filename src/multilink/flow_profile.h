@@ -19,22 +19,27 @@ class FlowProfile {
   void add_packet(const FlowIdentity& identity, size_t size, float max_rate, TimePoint now);
   // The flow has a backlog despite its priority. If it then changes its rate, it has congestion control.
   void handle_backlog();
+  // From now on the flow has priority only while it is established.
+  void expect_transfer() { expects_transfer_ = true; }
 
   [[nodiscard]] TimePoint get_last_time() const { return last_time_; }
-  [[nodiscard]] bool has_priority() const { return has_priority_; }
+  [[nodiscard]] bool has_priority() const { return has_priority_ && (!expects_transfer_ || is_established()); }
   // Among the flows with priority, the lowest goes first: those that delay the others by little, and then the oldest of
   // those that have caused the least congestion.
   [[nodiscard]] std::tuple<bool, uint8_t, TimePoint> get_rank() const {
     return {!is_light_, demotion_count_, last_time_ - priority_age_};
   }
   // In bytes per second. It is 0 unless the flow is real-time.
-  [[nodiscard]] uint32_t get_real_time_rate() const { return steady_score_ > 0 ? rate_ : 0; }
+  [[nodiscard]] uint32_t get_real_time_rate() const { return steady_score_ > 0 && has_priority() ? rate_ : 0; }
   // Returns whether the flow has been real-time for seconds.
   [[nodiscard]] bool is_established() const { return steady_score_ > max_steady_score / 2; }
   // Returns whether small packets of one size keep a steady interval, as those of voice do.
   [[nodiscard]] bool has_call() const { return call_memory_ > 0us; }
   // Returns whether they do so in a transfer, as in a VPN with a call inside.
   [[nodiscard]] bool is_tunnel_with_call() const { return !has_priority_ && has_call(); }
+  // Returns whether the latest packet may be the handshake of a connection inside a VPN, and whether any one was.
+  [[nodiscard]] bool has_inner_handshake() const { return has_inner_handshake_; }
+  [[nodiscard]] bool may_be_tunnel() const { return may_be_tunnel_; }
   // Returns whether the latest packet is among the first of a TCP or QUIC connection.
   [[nodiscard]] bool is_in_slow_start() const { return is_responsive_ && packet_count_ < slow_start_packet_count; }
   // Returns whether the flow's packets may wait for a batch. A short transfer takes a fixed number of round trips.
@@ -88,6 +93,9 @@ class FlowProfile {
   bool is_light_ : 1 = false;
   bool has_full_packet_ : 1 = false;
   bool has_priority_ : 1 = false;
+  bool has_inner_handshake_ : 1 = false;
+  bool may_be_tunnel_ : 1 = false;
+  bool expects_transfer_ : 1 = false;
 };
 
 }  // namespace stackbond

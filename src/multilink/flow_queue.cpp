@@ -133,7 +133,8 @@ QueuedPacket& FlowQueue::append_to_flow(FlowIndex index, size_t size) {
   if (flow.packets.empty()) ++backlogged_flow_count_;
   flow.bytes += size;
   flow.direct_bytes += size;
-  if (!flow.profile.is_responsive()) unresponsive_backlog_ = std::max(unresponsive_backlog_, flow.direct_bytes);
+  if (!flow.profile.is_responsive() && !flow.profile.may_be_tunnel())
+    unresponsive_backlog_ = std::max(unresponsive_backlog_, flow.direct_bytes);
   if (!std::exchange(flow.is_scheduled, true)) {
     flow.deficit = quantum;
     schedule_flow(index, new_flows_);
@@ -180,8 +181,12 @@ QueuedPacket FlowQueue::dequeue_from_flows(const QueueLimits& limits, TimePoint 
     priority_credit_ = max_priority_credit;
     return dequeue_by_priority(limits, now);
   }
-  priority_credit_ = std::min(priority_credit_ + priority_weight * packet.size, max_priority_credit);
+  charge_transfers(packet.size);
   return packet;
+}
+
+void FlowQueue::charge_transfers(size_t size) {
+  priority_credit_ = std::min(priority_credit_ + priority_weight * static_cast<int32_t>(size), max_priority_credit);
 }
 
 QueuedPacket FlowQueue::dequeue_by_priority(const QueueLimits& limits, TimePoint now) {
@@ -196,7 +201,10 @@ QueuedPacket FlowQueue::dequeue_by_priority(const QueueLimits& limits, TimePoint
     flow.is_scheduled = !flow.packets.empty();
     if (flow.is_scheduled) schedule_flow(index, old_flows_);
     if (!packet) continue;
-    priority_credit_ -= packet.size;
+    // Real-time flows that fit into two thirds of the channels have more of the packets' bytes, because of the headers.
+    const bool fits_share = flow.profile.get_real_time_rate() > 0 &&
+                            static_cast<float>(real_time_rate_) < 0.9F * flow_limits_.max_real_time_rate;
+    priority_credit_ -= fits_share ? packet.size * priority_weight / (priority_weight + 1) : packet.size;
     return packet;
   }
   return {};
@@ -410,17 +418,24 @@ bool FlowQueue::classify_arrival(Flow& flow, const FlowIdentity& identity, ByteV
                                                     : bulk,
                           direct_bytes_, empty(), now);
   if (!identity.is_timed || profile.get_real_time_rate() > 0) return false;
-  if (profile.is_responsive()) flow.recent_bytes += static_cast<uint32_t>(packet.size());
-  return profile.is_responsive() || flow_limits_.times_unknown_flows;
+  if (profile.has_inner_handshake()) start_flow(flow, identity, packet, now);
+  if (!profile.is_responsive() && !profile.may_be_tunnel())
+    return flow_limits_.times_unknown_flows && !profile.has_priority();
+  flow.recent_bytes += static_cast<uint32_t>(packet.size());
+  return profile.is_responsive() || flow_limits_.times_unknown_flows || flow.delay_floor;
 }
 
 [[gnu::noinline]] void FlowQueue::start_flow(Flow& flow, const FlowIdentity& identity, ByteView packet, TimePoint now) {
   flow.start_time = now;
   flow.address_hash = static_cast<uint32_t>(hash_address_pair(packet));
   // A later delay would only shrink the window of a sender that has seen a short round trip.
-  if (!identity.is_handshake || identity.is_expedited) return;
-  Duration delay = flow_limits_.handshake_delay;
-  if (TransferPredictor::Entry* const entry = predictor_.find_entry(flow.address_hash)) {
+  const bool is_inner = flow.profile.has_inner_handshake();
+  if (!(identity.is_handshake || is_inner) || identity.is_expedited) return;
+  if (is_inner && flow.delay_floor && flow.delay_floor->get_duration(now) > 0ms) return;
+  Duration delay = is_inner ? 0ms : flow_limits_.handshake_delay;
+  // Any other UDP flow between the addresses of a tunnel may be a call.
+  if (TransferPredictor::Entry* const entry = predictor_.find_entry(flow.address_hash);
+      entry != nullptr && (!is_inner || entry->flow_key == flow.key)) {
     // A connection beside a running transfer finds the channels full, and is more likely a page.
     const Flow* const large_flow = find_flow(entry->flow_key);
     if (large_flow == nullptr || large_flow == &flow ||
@@ -432,6 +447,7 @@ bool FlowQueue::classify_arrival(Flow& flow, const FlowIdentity& identity, ByteV
   if (delay == Duration::zero()) return;
   flow.delay_floor = std::make_unique<DelayFloor>(now, identity.is_tcp, delay);
   has_delay_floor_ = true;
+  if (is_inner) flow.profile.expect_transfer();
 }
 
 void FlowQueue::update_delay_floors(TimePoint now) {
@@ -465,7 +481,8 @@ TimePoint FlowQueue::get_release_time(const Flow& flow, TimePoint now) const {
   if (packet.is_preloaded && flow.bytes > (dominance_ratio + 1) * flow.direct_bytes &&
       listener_.get_preload_status(packet) == PayloadStatus::in_flight)
     return now + release_granularity;
-  return flow.delay_floor && packet.is_timed ? packet.enqueue_time + flow.delay_floor->get_duration(now) : distant_past;
+  const bool is_held = flow.delay_floor && packet.is_timed && !flow.profile.is_tunnel_with_call();
+  return is_held ? packet.enqueue_time + flow.delay_floor->get_duration(now) : distant_past;
 }
 
 void FlowQueue::hold_flow(FlowIndex index, TimePoint now) {

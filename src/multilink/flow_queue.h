@@ -52,6 +52,8 @@ class FlowQueue {
   void enqueue(ByteView packet, TimePoint now);
   // The result has no data if no packet is ready. Otherwise the caller releases it.
   QueuedPacket dequeue(const QueueLimits& limits, TimePoint now);
+  // Counts `size` bytes against the share of the flows without priority.
+  void charge_transfers(size_t size);
   // Moves the batch to the queues of its flows. Call it when the channels have not taken all of it.
   void distribute_batch();
   // Marks and returns a packet that stays queued behind at least `lead_bytes` of packets that are not preloaded.
@@ -95,6 +97,10 @@ class FlowQueue {
   // Returns whether a flow that is not held has a packet.
   [[nodiscard]] bool has_ready_packet() const {
     return !batch_.empty() || (!empty() && backlogged_flow_count_ > held_flows_.size());
+  }
+  // Returns whether the flows have a backlog, and none with priority is next.
+  [[nodiscard]] bool is_transfer_next() const {
+    return batch_.empty() && (priority_flows_.empty() || priority_credit_ <= 0);
   }
   [[nodiscard]] TimePoint get_batch_time() const { return empty() ? distant_past : batch_timer_.get_batch_time(); }
   [[nodiscard]] size_t get_bytes() const { return bytes_; }

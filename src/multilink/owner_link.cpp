@@ -118,6 +118,7 @@ void OwnerLink::apply_settings(const SettingsFrame& settings, TimePoint now) {
   LinkOptions options = get_options();
   options.queue_discipline = settings.is_fifo ? QueueDiscipline::fifo : QueueDiscipline::fair;
   set_options(options);
+  get_sender().set_parity_accepted(settings.accepts_parity);
 
   get_channels().wake_all();
   get_sender().invalidate_schedule();

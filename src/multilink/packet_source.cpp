@@ -82,6 +82,7 @@ PreloadBudget PacketSource::get_final_preload_budget() const {
 
 void PacketSource::restart() {
   buffer_.restart();
+  has_numbered_ahead_ = false;
   queue_.reset_preloads();
   head_partial_.reset();
   duplicates_.clear();
@@ -117,8 +118,32 @@ void PacketSource::write_data(std::optional<Transmission>& partial, ByteWriter& 
   }
 }
 
-[[gnu::flatten]] void PacketSource::write_head_data(const Context& context, ByteWriter& writer, PieceList& pieces) {
-  write_data(head_partial_, writer, pieces, [&] { return start_head_transmission(context); });
+[[gnu::flatten]] void PacketSource::write_head_data(const Context& context, size_t max_fill_size, ByteWriter& writer,
+                                                    PieceList& pieces) {
+  write_data(head_partial_, writer, pieces, [&] {
+    const bool is_full = writer.size() > max_fill_size && !pieces.empty() && queue_.is_transfer_next();
+    return is_full && !buffer_.has_pending() ? std::nullopt : start_head_transmission(context);
+  });
+}
+
+bool PacketSource::has_data_ahead(size_t lead_bytes) const {
+  if (lead_bytes == infinite_lead) return false;
+  const size_t queued_bytes = can_number_packet() ? queue_.get_direct_bytes() : 0;
+  return buffer_.get_unsent_bytes() + queued_bytes > lead_bytes + max_packet_size;
+}
+
+void PacketSource::write_data_ahead(const Context& context, size_t lead_bytes, std::optional<Transmission>& partial,
+                                    ByteWriter& writer, PieceList& pieces) {
+  write_data(partial, writer, pieces, [&]() -> std::optional<Transmission> {
+    if (!has_data_ahead(lead_bytes)) return std::nullopt;
+    if (buffer_.has_pending_behind(lead_bytes)) return buffer_.start_pending_behind(lead_bytes, context.now);
+    has_numbered_ahead_ = true;
+    while (const QueuedPacket packet = take_packet(context)) {
+      if (buffer_.get_unsent_bytes() >= lead_bytes) return buffer_.add_sent_packet(packet, context.now);
+      buffer_.add_pending_packet(packet);
+    }
+    return std::nullopt;
+  });
 }
 
 bool PacketSource::has_deep_data(size_t lead_bytes) {

@@ -67,14 +67,24 @@ class PacketSource final : private FlowQueueListener {
   [[nodiscard]] size_t get_queued_bytes() const { return queue_.get_bytes(); }
   [[nodiscard]] size_t get_preloaded_bytes() const { return queue_.get_bytes() - queue_.get_direct_bytes(); }
   [[nodiscard]] bool exceeds_guarantee() const { return account_.exceeds_guarantee(); }
-  // Writes repairs and then the packets at the head of the queue.
-  void write_head_data(const Context& context, ByteWriter& writer, PieceList& pieces);
+  // Writes repairs and then the packets at the head of the queue. Once `writer` has over `max_fill_size` bytes, it
+  // begins no packet of a transfer, which a real-time packet before or behind it would have to wait for.
+  void write_head_data(const Context& context, size_t max_fill_size, ByteWriter& writer, PieceList& pieces);
+
+  // Returns whether a packet that may be numbered follows `lead_bytes` of unsent ones.
+  [[nodiscard]] bool has_data_ahead(size_t lead_bytes) const;
+  // Writes such packets with their numbers, and leaves those before them pending. `partial` is the rest of the
+  // channel's previous packet.
+  void write_data_ahead(const Context& context, size_t lead_bytes, std::optional<Transmission>& partial,
+                        ByteWriter& writer, PieceList& pieces);
+  // Returns whether packets that this has left pending are unsent.
+  [[nodiscard]] bool has_skipped_packets() const { return buffer_.get_unsent_bytes() > 0 && has_numbered_ahead_; }
 
   // Returns whether a packet has `lead_bytes` of backlog ahead of it.
   [[nodiscard]] bool has_deep_data(size_t lead_bytes);
   // Writes such packets for a slow channel. `partial` is the rest of its previous packet.
   void write_deep_data(size_t lead_bytes, std::optional<Transmission>& partial, ByteWriter& writer, PieceList& pieces);
-  // Gives up the rest of a slow channel's packet.
+  // Gives up the rest of a channel's packet.
   void cancel_transmission(const Transmission& transmission);
 
   // Makes a copy due for each packet with QueuedPacket::may_be_duplicated that gets its number from now on.
@@ -132,6 +142,7 @@ class PacketSource final : private FlowQueueListener {
   TimePoint last_rate_release_time_ = distant_past;
   size_t window_ = initial_window;
   bool is_duplicating_ = false;
+  bool has_numbered_ahead_ = false;
   RingBuffer<Transmission> duplicates_;
   PreloadBudget preload_budget_;
 };

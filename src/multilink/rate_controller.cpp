@@ -44,7 +44,8 @@ constexpr double variation_sample_count = 64;
 constexpr uint8_t max_capacity_sample_count = 200;
 // Below the period of MinimumFilter, which needs a sample without a queue.
 constexpr Duration full_drain_interval = 4s;
-// The standing queue is refilled within this time plus two feedback delays.
+// The standing queue is refilled within a third of this time and two feedback delays. If it does not return, the
+// capacity has risen.
 constexpr Duration refill_time = 30ms;
 
 }  // namespace
@@ -173,7 +174,7 @@ void RateController::finish_interval(const DeliverySample& sample, TimePoint now
   const Measurement measurement = measure_interval(sample);
   const auto delivered_bytes = static_cast<double>(interval_->delivered_bytes);
   const auto lost_bytes = static_cast<double>(interval_->lost_bytes);
-  if (measurement.has_queue && phase_ == Phase::draining) {
+  if (measurement.has_queue && (phase_ == Phase::draining || measurement.is_lossy)) {
     policer_.interrupt_series();
   } else {
     policer_.add_interval({delivered_bytes, lost_bytes, interval_->send_time, sample.arrival_time}, capacity_ / 4, now);
@@ -189,7 +190,8 @@ void RateController::finish_interval(const DeliverySample& sample, TimePoint now
   schedule_pulse(now);
   const Duration standing_queue = get_standing_queue();
   const Duration missing_queue = std::clamp(standing_queue - queue_delay_, Duration::zero(), standing_queue);
-  refill_gain_ = measurement.is_lossy ? 0 : to_seconds(missing_queue) / to_seconds(refill_time + 2 * feedback_delay_);
+  refill_gain_ =
+      measurement.is_lossy ? 0 : 3 * to_seconds(missing_queue) / to_seconds(refill_time + 2 * feedback_delay_);
   update_phase(measurement, sample.delay, now);
 }
 
@@ -211,7 +213,8 @@ RateController::Measurement RateController::measure_interval(const DeliverySampl
       result.is_limited && sent_bytes * max_cruise_gain >= capacity_ * to_seconds(result.send_span);
   // Below the capacity, the arrival rate only repeats the sending rate. Taking it for the capacity would lower the
   // sending rate further. A short buffer overflows before its queue is long, even if the sender is not held back.
-  result.is_saturated = result.has_long_queue || (result.is_lossy && result.has_queue) ||
+  result.is_saturated = result.has_long_queue ||
+                        ((result.is_lossy || (!is_measured_ && result.is_limited)) && result.has_queue) ||
                         (is_at_capacity && !is_in_drain && (queue_delay_ > get_queue_limit() / 3 || result.is_lossy));
   return result;
 }
@@ -261,7 +264,7 @@ void RateController::schedule_pulse(TimePoint now) {
 }
 
 void RateController::raise_gain(Duration send_span, TimePoint now) {
-  probed_queue_ += scale_duration(send_span, gain_ - 1);
+  probed_queue_ += scale_duration(send_span, gain_ - 1 + refill_gain_);
   if (probed_queue_ < 2 * get_queue_limit()) return;
   gain_ = std::min(2 * gain_ - 1, max_gain);
   gain_time_ = now;

@@ -17,6 +17,8 @@ constexpr Duration slow_exit_skew = 55ms;
 // for equal arrival times. While it is in use, that delay is there already, and a backlog would only add to it.
 constexpr double start_skew_fraction = 0.75;
 constexpr double stop_skew_fraction = 0.1;
+// Packets that are numbered ahead would arrive just in time at 1. BBR needs less to find the channel.
+constexpr double ahead_skew_fraction = 0.6;
 // A channel is replaceable if the others have this many times its capacity.
 constexpr double replacement_ratio = 4;
 // A transfer accepts this much more delay for twice the capacity.
@@ -49,14 +51,16 @@ Duration get_lead_time(const ChannelSnapshot& channel, const Schedule& schedule)
 
 // Returns how long `faster` should need for its share of the backlog before `assignment` is used. No
 // packet is delivered sooner than those on the `first` channel.
-Duration get_threshold_time(const Assignment& assignment, const ChannelSnapshot& faster, const Schedule& schedule) {
+Duration get_threshold_time(const Assignment& assignment, const ChannelSnapshot& faster, const Schedule& schedule,
+                            const QueueSummary& queue) {
   const ChannelSnapshot& first = schedule.assignments.front().channel;
   const ChannelSnapshot& channel = assignment.channel;
   // A short backlog keeps the cheaper channel full.
   const Duration policy_time = channel.policy > faster.policy ? lead_margin / 3 : 0ms;
   if (assignment.is_slow) return get_lead_time(channel, schedule) + policy_time;
   const Duration skew = std::max(channel.delay - std::max(faster.delay, first.delay), Duration::zero());
-  return scale_duration(skew, channel.is_in_use ? stop_skew_fraction : start_skew_fraction) + policy_time;
+  const double head_fraction = channel.is_in_use ? stop_skew_fraction : start_skew_fraction;
+  return scale_duration(skew, queue.may_number_ahead ? ahead_skew_fraction : head_fraction) + policy_time;
 }
 
 double get_presumed_capacity(const ChannelSnapshot& channel) {
@@ -77,7 +81,7 @@ Duration get_lasting_delay(const ChannelSnapshot& channel) {
 const ChannelSnapshot& select_dominant_channel(const Schedule& schedule, const ChannelSnapshot& fastest) {
   const ChannelSnapshot* dominant = &fastest;
   double best_score = 0;
-  for (const auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
+  for (const auto& [channel, is_slow, threshold] : schedule.assignments) {
     if (channel.policy != fastest.policy) continue;
     Duration skew = get_lasting_delay(channel) - fastest.base_feedback_delay;
     double capacity = channel.mean_capacity;
@@ -106,7 +110,7 @@ Duration get_queue_peak(const ChannelSnapshot& channel) {
 // Returns the feedback delay that a numbered packet seldom exceeds under load.
 Duration get_tail_delay(const ChannelSnapshot& channel) {
   return get_lasting_delay(channel) + get_queue_peak(channel) + get_packet_time(channel) + channel.recent_stall_time +
-         (channel.has_random_loss ? channel.base_feedback_delay : 0ms);
+         (channel.has_random_loss || channel.is_variable ? channel.base_feedback_delay : 0ms);
 }
 
 // A real-time flow waits for every packet with a lower number. So only the channel with the best tail delay carries
@@ -127,7 +131,7 @@ void select_numbered_channels(Schedule& schedule, const QueueSummary& queue, Cha
   double capacity = 0;
   Duration max_delay{};
   for (const auto& [delay, assignment] : candidates) {
-    if (capacity < needed_capacity) max_delay = delay + class_hysteresis + get_packet_time(assignment->channel);
+    if (capacity < needed_capacity) max_delay = delay + class_hysteresis;
     assignment->is_slow = delay > max_delay;
     capacity += get_usual_capacity(assignment->channel);
   }
@@ -137,7 +141,7 @@ void select_numbered_channels(Schedule& schedule, const QueueSummary& queue, Cha
 std::optional<ChannelIndex> select_duplicate_channel(const Schedule& schedule, double real_time_rate) {
   const ChannelSnapshot& first = schedule.assignments.front().channel;
   if (!first.has_random_loss && first.recent_stall_time < lead_margin) return std::nullopt;
-  for (const auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
+  for (const auto& [channel, is_slow, threshold] : schedule.assignments) {
     if (channel.index != first.index && channel.policy == ChannelPolicy::normal &&
         channel.delay < first.delay + slow_entry_skew && get_presumed_capacity(channel) > 2 * real_time_rate)
       return channel.index;
@@ -164,7 +168,7 @@ double get_numbered_capacity(const Schedule& schedule) {
 // assignments are in order of preference.
 void mark_replaceable_channels(Schedule& schedule) {
   const double head_capacity = get_numbered_capacity(schedule);
-  for (const auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
+  for (const auto& [channel, is_slow, threshold] : schedule.assignments) {
     const Duration base_skew = channel.base_feedback_delay - schedule.assignments.front().channel.base_feedback_delay;
     const double other_capacity = head_capacity - (is_slow ? 0 : channel.capacity);
     set_membership(schedule.classes.replaceable, channel,
@@ -172,9 +176,10 @@ void mark_replaceable_channels(Schedule& schedule) {
   }
 }
 
-void set_thresholds(Schedule& schedule, double real_time_rate) {
+void set_thresholds(Schedule& schedule, const QueueSummary& queue) {
   // The share of the numbered channels that remains for transfers.
-  const double transfer_share = std::max(1 - real_time_rate / get_numbered_capacity(schedule), 1 - real_time_share);
+  const double transfer_share =
+      std::max(1 - queue.real_time_rate / get_numbered_capacity(schedule), 1 - real_time_share);
   bool is_ramping = false;
   double capacity = 0;
   Duration head_feedback_delay{};
@@ -183,12 +188,13 @@ void set_thresholds(Schedule& schedule, double real_time_rate) {
     const ChannelSnapshot& channel = assignment.channel;
     Duration threshold_time{};
     for (const Assignment* faster = schedule.assignments.data(); faster != &assignment && !faster->is_slow; ++faster) {
-      const Duration time = get_threshold_time(assignment, faster->channel, schedule);
+      const Duration time = get_threshold_time(assignment, faster->channel, schedule, queue);
       threshold_time = std::max(threshold_time, time);
       const double bytes =
           get_presumed_capacity(faster->channel) * to_seconds(time) * (assignment.is_slow ? transfer_share : 1);
-      assignment.threshold_bytes = std::max(assignment.threshold_bytes + static_cast<size_t>(bytes), max_packet_size);
+      assignment.threshold.bytes = std::max(assignment.threshold.bytes + static_cast<size_t>(bytes), max_packet_size);
     }
+    assignment.threshold.numbers_ahead = queue.may_number_ahead && assignment.threshold.bytes > 2 * max_packet_size;
     // After a congestion signal CUBIC keeps 70% of its window, which must still fill the channel and the threshold.
     if (!assignment.is_slow) head_feedback_delay = std::max(head_feedback_delay, channel.feedback_delay);
     limits.target = std::max(limits.target, min_queue_target + threshold_time * 3 / 2 + head_feedback_delay / 2);
@@ -204,12 +210,14 @@ void set_thresholds(Schedule& schedule, double real_time_rate) {
 
 DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, double max_rate) {
   const ChannelSnapshot& first = schedule.assignments.front().channel;
-  DelayFloorLimits limits{.rtt = first.base_feedback_delay, .first_capacity = first.capacity};
+  DelayFloorLimits limits{.rtt = first.base_feedback_delay,
+                          .first_capacity = first.capacity,
+                          .handshake_delay = schedule.flow_limits.handshake_delay};
   // Something else limits a flow that has never filled its first channel.
   if (first.is_starting) return limits;
   double capacity = 0;
   double step_capacity = first.mean_capacity;
-  for (const auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
+  for (const auto& [channel, is_slow, threshold] : schedule.assignments) {
     capacity += channel.is_starting ? std::max(first.capacity, get_presumed_capacity(channel)) : channel.mean_capacity;
     if (std::min(capacity, max_rate) < (1 + min_step_gain) * step_capacity) continue;
     const Duration delay = is_slow ? get_lead_time(channel, schedule) : channel.delay - first.delay;
@@ -254,7 +262,7 @@ Schedule make_schedule(std::span<const ChannelSnapshot> channels, const QueueSum
   const Duration dominant_delay =
       has_failure && !contains_channel(previous.dominant & ~previous.slow, dominant) ? head_delay : dominant.delay;
   double usual_capacity = 0;
-  for (auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
+  for (auto& [channel, is_slow, threshold] : schedule.assignments) {
     is_slow = channel.delay > std::max(head_delay + (is_slow ? slow_exit_skew : slow_entry_skew), dominant_delay);
     if (channel.policy != primary_policy) continue;
     schedule.primary_capacity += get_presumed_capacity(channel);
@@ -277,7 +285,7 @@ Schedule make_schedule(std::span<const ChannelSnapshot> channels, const QueueSum
     schedule.flow_limits.handshake_delay = get_lead_time(dominant, schedule) / 2;
   if (queue.needs_steady_delay) move_dominant_channel_first(schedule);
   if (queue.real_time_rate > 0) schedule.duplicate_channel = select_duplicate_channel(schedule, queue.real_time_rate);
-  set_thresholds(schedule, queue.real_time_rate);
+  set_thresholds(schedule, queue);
   return schedule;
 }
 

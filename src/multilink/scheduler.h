@@ -33,6 +33,8 @@ struct ChannelSnapshot {
   Duration failure_cost{};
   // These two are the values of ChannelSender, which remembers them for longer.
   bool has_random_loss = false;
+  // The value of RateController::is_variable().
+  bool is_variable = false;
   Duration recent_stall_time{};
   // The time from sending a datagram to its receipt, with and without queueing.
   Duration feedback_delay{};
@@ -59,17 +61,25 @@ struct QueueSummary {
   bool has_tunneled_call = false;
   // The next packets include one by which its sender measures the round trip.
   bool needs_steady_delay = false;
+  // Nothing is preloaded, and no real-time packet would wait behind packets that are numbered early.
+  bool may_number_ahead = false;
   // The value of SaturationMeter::is_full().
   bool needs_metered_channels = false;
+};
+
+// A channel carries data only while more than `bytes` wait for the faster ones.
+struct Threshold {
+  size_t bytes = 0;
+  // It takes the packets behind those bytes, as a slow channel does, but with their numbers. They then arrive in order,
+  // and a sender with a small window keeps the faster channels full (journal/numbering_ahead.md).
+  bool numbers_ahead = false;
 };
 
 // How one channel may be used now.
 struct Assignment {
   ChannelSnapshot channel;
   bool is_slow = false;
-  // The channel carries data only while more than this many bytes wait for the faster ones. A slow channel takes the
-  // packets behind those bytes.
-  size_t threshold_bytes = 0;
+  Threshold threshold;
 };
 
 struct Schedule {

@@ -95,6 +95,7 @@ Transmission SendBuffer::add_sent_packet(const QueuedPacket& packet, TimePoint n
 }
 
 std::optional<Transmission> SendBuffer::start_lowest_pending(TimePoint abandon_before, TimePoint now) {
+  search_lead_bytes_ = SIZE_MAX;
   for (pending_cursor_ = std::max(pending_cursor_, begin_); pending_count_ > 0; ++pending_cursor_) {
     Entry& entry = entries_[pending_cursor_ - begin_];
     if (entry.status != Status::pending) continue;
@@ -106,19 +107,28 @@ std::optional<Transmission> SendBuffer::start_lowest_pending(TimePoint abandon_b
   return std::nullopt;
 }
 
-Transmission SendBuffer::preload_pending_behind(size_t lead_bytes) {
-  size_t preceding_bytes = 0;
-  for (SequenceNumber sequence = std::max(pending_cursor_, begin_);; ++sequence) {
-    Entry& entry = entries_[sequence - begin_];
+void SendBuffer::add_pending_packet(const QueuedPacket& packet) {
+  const SequenceNumber sequence = get_range().end;
+  set_pending(sequence, append_entry(packet));
+}
+
+SequenceNumber SendBuffer::find_unsent_behind(size_t lead_bytes) {
+  const bool is_resumed = std::exchange(search_lead_bytes_, lead_bytes) == lead_bytes;
+  size_t preceding_bytes = is_resumed ? lead_bytes : 0;
+  for (SequenceNumber sequence = std::max(is_resumed ? search_cursor_ : pending_cursor_, begin_);; ++sequence) {
+    const Entry& entry = entries_[sequence - begin_];
     if (entry.status != Status::pending || entry.has_payload || entry.attempt > 0) continue;
-    if (preceding_bytes >= lead_bytes) {
-      entry.has_payload = true;
-      pending_bytes_ -= entry.size;
-      unsent_bytes_ -= entry.size;
-      return payloads_.add_packet(entry);
-    }
+    if (preceding_bytes >= lead_bytes) return search_cursor_ = sequence;
     preceding_bytes += entry.size;
   }
+}
+
+Transmission SendBuffer::preload_pending_behind(size_t lead_bytes) {
+  Entry& entry = entries_[find_unsent_behind(lead_bytes) - begin_];
+  entry.has_payload = true;
+  pending_bytes_ -= entry.size;
+  unsent_bytes_ -= entry.size;
+  return payloads_.add_packet(entry);
 }
 
 Transmission SendBuffer::start_transmission(SequenceNumber sequence, TimePoint now) {
@@ -202,6 +212,7 @@ size_t SendBuffer::release_below(SequenceNumber sequence) {
 
 void SendBuffer::restart() {
   payloads_.clear();
+  search_lead_bytes_ = SIZE_MAX;
   peer_sequence_ = pending_cursor_ = floor_ = begin_;
   pending_count_ = pending_bytes_ = unsent_bytes_ = outstanding_bytes_ = 0;
   for (size_t index = 0; index < entries_.size(); ++index) {

@@ -109,6 +109,12 @@ class SendBuffer {
 
   // Numbers `packet` and starts to send it.
   Transmission add_sent_packet(const QueuedPacket& packet, TimePoint now);
+  // Numbers `packet` and leaves it pending.
+  void add_pending_packet(const QueuedPacket& packet);
+  // Starts to send the lowest unsent packet that follows `lead_bytes` of unsent ones. Requires has_pending_behind().
+  Transmission start_pending_behind(size_t lead_bytes, TimePoint now) {
+    return start_transmission(find_unsent_behind(lead_bytes), now);
+  }
   // Starts to send the lowest pending packet. Abandons those that were lost repeatedly and first sent before
   // `abandon_before`. A first loss on a slow channel can take that long to show.
   std::optional<Transmission> start_lowest_pending(TimePoint abandon_before, TimePoint now);
@@ -148,6 +154,7 @@ class SendBuffer {
   [[nodiscard]] std::optional<SequenceNumber> get_floor() const;
   [[nodiscard]] bool has_pending() const { return pending_count_ > 0; }
   [[nodiscard]] size_t get_pending_bytes() const { return pending_bytes_; }
+  [[nodiscard]] size_t get_unsent_bytes() const { return unsent_bytes_; }
   // Returns whether one more packet could exceed `window` bytes of the peer's memory.
   [[nodiscard]] bool is_full(size_t window) const {
     return (outstanding_bytes_ > 0 && outstanding_bytes_ >= window) || entries_.size() >= max_window_packets;
@@ -177,6 +184,7 @@ class SendBuffer {
     [[nodiscard]] size_t get_unsent_size() const { return attempt == 0 ? get_direct_size() : 0; }
   };
 
+  SequenceNumber find_unsent_behind(size_t lead_bytes);
   Entry& append_entry(const QueuedPacket& packet);
   // Returns null if `sequence` is released or settled.
   Entry* find_unsettled(SequenceNumber sequence);
@@ -206,6 +214,9 @@ class SendBuffer {
   size_t unsent_bytes_ = 0;
   // The pool memory of the packets from peer_sequence_ on.
   size_t outstanding_bytes_ = 0;
+  // The latest argument and result of find_unsent_behind(), unless a lower packet has been sent since.
+  size_t search_lead_bytes_ = SIZE_MAX;
+  SequenceNumber search_cursor_ = 0;
 };
 
 }  // namespace stackbond

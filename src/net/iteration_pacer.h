@@ -6,6 +6,10 @@
 
 namespace stackbond {
 
+// The burst of a loop that carries packets. Only sustained load is batched, because a sender in slow start takes the
+// added delay for congestion.
+inline constexpr int unbatched_iteration_count = 1000;
+
 // A token bucket that earns one iteration of an event loop per interval. While the thread wakes late, the host is short
 // of CPU time, and the interval grows up to twice its value, because larger batches cost less
 // (journal/batch_interval.md).

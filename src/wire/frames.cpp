@@ -26,6 +26,7 @@ enum class FrameType : uint8_t {
 // One of these follows the type of padding, whose other bytes are 0.
 constexpr uint8_t attachment_marker = 1;
 constexpr uint8_t document_marker = 4;
+constexpr uint8_t parity_marker = 5;
 // These may follow an attachment, in ascending order.
 constexpr uint8_t site_totals_marker = 2;
 constexpr uint8_t term_starts_marker = 3;
@@ -42,8 +43,8 @@ constexpr int batch_level_shift = 5;
 
 constexpr uint8_t fifo_bit = 0x01;
 constexpr uint8_t late_binding_bit = 0x02;
-constexpr uint8_t duplication_bit = 0x04;
 constexpr uint8_t batch_level_bit = 0x10;
+constexpr uint8_t parity_bit = 0x08;
 constexpr uint8_t term_start_bit = 0x80;
 
 constexpr uint64_t max_age_us = (1 << 28) - 1;
@@ -150,8 +151,8 @@ SettingsFrame read_settings(ByteReader& reader) {
   const auto bits = reader.read<uint8_t>();
   frame.is_fifo = (bits & fifo_bit) != 0;
   frame.uses_late_binding = (bits & late_binding_bit) != 0;
-  frame.duplicates_sparse_flows = (bits & duplication_bit) != 0;
   frame.accepts_batch_level = (bits & batch_level_bit) != 0;
+  frame.accepts_parity = (bits & parity_bit) != 0;
   frame.has_term_start_in_retained = (bits & term_start_bit) != 0;
   frame.retained.begin = read_varint(reader, max_sequence);
   frame.retained.end = frame.retained.begin + read_varint(reader, max_sequence - frame.retained.begin);
@@ -210,6 +211,7 @@ void read_padding(ByteReader& reader, Frames& frames) {
   const uint8_t marker = read_marker(reader);
   if (marker == attachment_marker) frames.attachment = read_attachment(reader);
   if (marker == document_marker) frames.document = read_document(reader);
+  if (marker == parity_marker) frames.parity = {reader.read<uint8_t>(), reader.read_remaining()};
   reader.read_remaining();
 }
 
@@ -337,8 +339,8 @@ void write_frame(const SettingsFrame& frame, ByteWriter& writer) {
   writer.write(FrameType::settings);
   write_varint(frame.version, writer);
   writer.write(static_cast<uint8_t>((frame.is_fifo ? fifo_bit : 0) | (frame.uses_late_binding ? late_binding_bit : 0) |
-                                    (frame.duplicates_sparse_flows ? duplication_bit : 0) |
                                     (frame.accepts_batch_level ? batch_level_bit : 0) |
+                                    (frame.accepts_parity ? parity_bit : 0) |
                                     (frame.has_term_start_in_retained ? term_start_bit : 0)));
   write_varint(frame.retained.begin, writer);
   write_varint(frame.retained.size(), writer);
@@ -401,6 +403,13 @@ void write_frame(const DocumentFrame& frame, ByteWriter& writer) {
   for (const uint64_t value : {frame.version, uint64_t{frame.document_size}, uint64_t{frame.offset}})
     write_varint(value, writer);
   write_varint(frame.data.size(), writer);
+  writer.write_bytes(frame.data);
+}
+
+void write_frame(const ParityFrame& frame, ByteWriter& writer) {
+  writer.write(FrameType::padding);
+  writer.write(parity_marker);
+  writer.write(frame.count);
   writer.write_bytes(frame.data);
 }
 

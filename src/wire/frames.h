@@ -18,6 +18,7 @@ inline constexpr size_t max_missing_range_count = 6;
 inline constexpr size_t max_undelivered_range_count = 6;
 inline constexpr size_t max_fragment_header_size = 8;
 inline constexpr size_t binding_frame_size = 9;
+inline constexpr size_t parity_header_size = 3;
 inline constexpr size_t max_agent_version_size = 32;
 inline constexpr size_t max_document_size = 6144;
 // Fits a datagram of the smallest size.
@@ -140,9 +141,9 @@ struct SettingsFrame {
   uint64_t version = 0;
   bool is_fifo = false;
   bool uses_late_binding = false;
-  bool duplicates_sparse_flows = false;
   // An agent of release 0.3.0 rejects a datagram with DatagramFlags::batch_level.
   bool accepts_batch_level = false;
+  bool accepts_parity = false;
   // The packets that the agent had numbered and that were not acknowledged when the term began.
   SequenceRange retained;
   // Some of them were numbered after one of the TermStarts, which follow in the attachment.
@@ -185,6 +186,13 @@ struct DocumentFrame {
   ByteView data;
 };
 
+// The XOR of the frames of the `count` previous datagrams on its channel. It is the last frame of a datagram, and
+// release 0.3.0 takes it for padding.
+struct ParityFrame {
+  uint8_t count = 0;
+  ByteView data;
+};
+
 struct Frames {
   DatagramFlags flags;
   std::optional<ReceiptFrame> receipt;
@@ -195,6 +203,7 @@ struct Frames {
   std::optional<UsageFrame> usage;
   std::optional<AttachmentFrame> attachment;
   std::optional<DocumentFrame> document;
+  std::optional<ParityFrame> parity;
   // The sender will not send or repair any lower sequence number.
   std::optional<TruncatedNumber> floor;
   // The sender will not bind any lower payload identifier.
@@ -218,6 +227,7 @@ void write_frame(const HintsFrame& frame, ByteWriter& writer);
 void write_frame(const UsageFrame& frame, ByteWriter& writer);
 void write_frame(const AttachmentFrame& frame, ByteWriter& writer);
 void write_frame(const DocumentFrame& frame, ByteWriter& writer);
+void write_frame(const ParityFrame& frame, ByteWriter& writer);
 void write_floor_frame(TruncatedNumber floor, ByteWriter& writer);
 void write_payload_floor_frame(TruncatedNumber floor, ByteWriter& writer);
 void write_probe_request_frame(ChannelMask channels, ByteWriter& writer);

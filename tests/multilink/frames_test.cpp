@@ -78,8 +78,8 @@ TEST(FramesTest, RoundTripsStateFrames) {
 
   SettingsFrame sent{.version = 3,
                      .is_fifo = true,
-                     .duplicates_sparse_flows = true,
                      .accepts_batch_level = true,
+                     .accepts_parity = true,
                      .retained = {10, 20},
                      .has_term_start_in_retained = true};
   sent.channels[5] = ChannelSettings{2, 620, {25'000, 1400}};

@@ -27,9 +27,9 @@ class SchedulerTest : public testing::Test {
     const Schedule schedule = make_schedule(channels, queue, classes);
     classes = schedule.classes;
     std::vector<std::string> parts;
-    for (const auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
+    for (const auto& [channel, is_slow, threshold] : schedule.assignments) {
       parts.push_back(fmt::format("{}{}{}", channel.index, is_slow ? " slow" : "",
-                                  threshold_bytes < 2000 ? "" : fmt::format(" after {} KB", threshold_bytes / 1000)));
+                                  threshold.bytes < 2000 ? "" : fmt::format(" after {} KB", threshold.bytes / 1000)));
     }
     return fmt::format("{}", fmt::join(parts, ", "));
   }

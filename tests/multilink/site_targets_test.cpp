@@ -22,7 +22,7 @@ class SiteTargetTest : public LinkPairTest {
   }
 
   void TearDown() override {
-    workloads->stop_flows();
+    if (workloads) workloads->stop_flows();
     LinkPairTest::TearDown();
   }
 
@@ -86,11 +86,48 @@ TEST_P(SiteTargetTest, AGameOnLossyChannelsIsDuplicatedAndOneOnACleanChannelIsNo
   EXPECT_LT(measure_load(1, 60s), 0.01);
 }
 
+TEST_P(SiteTargetTest, ACallWaitsNeitherForRepairsOnAWideLineNorForTransfersOnAThinOne) {
+  for (const double mbps : {20, 2}) {
+    const std::vector channels{make_dsl_channel(mbps, mbps, 22ms), make_channel(4, 4, 310ms)};
+    const std::vector<TargetResult> results = judge_calls({.channels = channels, .sender = sender});
+    EXPECT_THAT(results, testing::SizeIs(9));
+    for (const TargetResult& result : results)
+      EXPECT_TRUE(result.is_met || result.name.ends_with("widest"))
+          << mbps << " " << result.name << " " << result.value;
+  }
+}
+
+TEST_P(SiteTargetTest, ACallThatFillsTwoThirdsOfTheOnlyChannelStaysClear) {
+  start_warm_site({make_channel(3, 3, 12ms)});
+  const FrameFlow& call = workloads->start_frames(sender, 2, 25, 1000);
+  start_transfers(4, sender);
+  EXPECT_GT(workloads->measure_goodput(15s), 0.6);
+  workloads->stop_flows();
+  EXPECT_LT(call.get_late_percent(), 2);
+}
+
+TEST_P(SiteTargetTest, ASenderWithASmallWindowIsNotSlowedBySlowerChannels) {
+  start_warm_site({make_channel(20, 20, 3ms), make_channel(20, 20, 40ms)});
+  start_transfers(1, sender, {.transport = Transport::quic, .cubic_variant = CubicVariant::quic_go});
+  for (int second = 0; second < 6; ++second) EXPECT_GT(workloads->measure_goodput(1s), 17.5) << second;
+}
+
+TEST_P(SiteTargetTest, ARepeatedTransferInsideAVpnReachesAGeostationaryChannel) {
+  start_warm_site({make_channel(6, 6, 14ms), make_channel(15, 15, 305ms)});
+  constexpr SenderModel ipsec{.uses_bbr = true, .transport = Transport::ipsec};
+  start_transfers(1, sender, ipsec);
+  EXPECT_LT(workloads->measure_goodput(7s), 6);
+  workloads->stop_flows();
+  start_transfers(1, sender, ipsec);
+  pair->run_for(5s);
+  EXPECT_GT(workloads->measure_goodput(10s), 15);
+}
+
 TEST_P(SiteTargetTest, AMeteredChannelCarriesTransfersButNoVideoThatFitsTheOthers) {
   std::vector channels{make_dsl_channel(3, 1, 12ms), make_dsl_channel(2, 1), make_channel(10, 4, 25ms)};
   channels[2].policy = ChannelPolicy::metered;
   const std::vector<TargetResult> results = judge_metered_channel({.channels = channels});
-  EXPECT_THAT(results, testing::SizeIs(16));
+  EXPECT_THAT(results, testing::SizeIs(20));
   for (const TargetResult& result : results) EXPECT_TRUE(result.is_met) << result.name << " " << result.value;
   start_warm_site(channels);
   workloads->start_frames(sender, 2.5);

@@ -25,9 +25,7 @@ namespace {
 
 constexpr size_t packet_pool_size = size_t{48} << 20;
 constexpr size_t max_packets_per_iteration = 128;
-// Only sustained load is batched, because each round trip of a short transfer would grow by the interval.
 constexpr Duration agent_batch_interval = 1ms;
-constexpr int unbatched_iteration_count = 1000;
 // The kernel delays carrier notifications by up to a second, so an unavailable uplink is also polled.
 constexpr Duration uplink_retry_interval = 250ms;
 // Covers the replacement of an owner, and the delivery of its backlog.

@@ -33,7 +33,7 @@ void run_store_callbacks(EtcdStore& store, std::atomic<bool>& is_cluster_replace
 GatewayThread::GatewayThread(const GatewayConfig& config, uint32_t thread_index, Connections connections)
     : connections_(connections),
       thread_index_(thread_index),
-      loop_(batch_interval),
+      loop_(batch_interval, unbatched_iteration_count),
       streams_(loop_,
                {[this](StreamId id, ByteView data) { gateway_.handle_stream_data(id, data, read_monotonic_clock()); },
                 [this](StreamId id) { gateway_.handle_stream_closed(id); }}),

@@ -55,7 +55,7 @@ std::vector<WorkerSockets> open_worker_sockets(const ServerOptions& options) {
 
 WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, WorkerSockets sockets,
                            ChannelQuota& channel_quota)
-    : loop_(batch_interval),
+    : loop_(batch_interval, unbatched_iteration_count),
       frame_socket_(open_frame_socket(options)),
       tunnel_endpoint_(std::move(sockets.tunnel_socket), get_tunnel_sender_options(options, frame_socket_.get()),
                        receiver_, std::bind_front(&WorkerThread::handle_tunnel_datagrams, this)),
