@@ -46,7 +46,21 @@ constexpr double max_packet_rate = 250'000;
 // A transfer needs an acknowledgement for every few packets.
 constexpr double max_direction_ratio = 4;
 
+// Calls pass the upstream backlog, so it may be this much longer than the other queues.
+constexpr int backlog_delay_divisor = 2;
+
+// Returns how long `count` packets take at `packet_rate`, weighted like the delay of another queue.
+Duration get_backlog_delay(size_t count, double packet_rate) {
+  const double seconds = static_cast<double>(count) / std::max(packet_rate, 1.0) / backlog_delay_divisor;
+  return std::chrono::duration_cast<Duration>(std::min(seconds, to_seconds(max_response_delay)) * 1s);
+}
+
 Duration get_longer_delay(OverloadController::QueueDelays delays) { return std::max(delays.down, delays.up); }
+
+// Returns what the gateway's kernel admits. See CorePort::set_thread_share().
+double get_admitted_rate(double offered_rate, double share) {
+  return offered_rate <= share ? offered_rate : std::max(2 * share - offered_rate, share * 2 / 3);
+}
 
 double compute_delay_factor(Duration delay) {
   return std::exp(-to_seconds(std::min(delay, max_response_delay) - target_delay) / to_seconds(response_time));
@@ -76,16 +90,19 @@ void OverloadController::update_share(QueueDelays delays, TimePoint now) {
   // A packet may have arrived at the end of the idle time.
   for (Duration* const delay : {&delays.down, &delays.up}) *delay = std::max(*delay - idle_time, Duration::zero());
   interval_idle_time_ += idle_time;
-  delay_integral_ += to_seconds(get_longer_delay(delays)) * to_seconds(elapsed);
-  update_sample(delays, idle_time, elapsed, now);
+  const Duration delay = std::max(delays.down, delays.up + get_backlog_delay(delays.up_backlog_count, up_.packet_rate));
+  delay_integral_ += to_seconds(delay) * to_seconds(elapsed);
+  update_sample(delays, delay, idle_time, elapsed, now);
   if (now - interval_start_time_ >= control_interval) finish_interval(now);
 }
 
-void OverloadController::update_sample(QueueDelays delays, Duration idle_time, Duration elapsed, TimePoint now) {
-  const Duration delay = get_longer_delay(delays);
-  const bool is_stall =
-      elapsed >= std::max(min_stall_duration, stall_factor * std::exchange(iteration_duration_, elapsed)) &&
-      delay < max_stall_backlog_delay;
+void OverloadController::update_sample(QueueDelays delays, Duration delay, Duration idle_time, Duration elapsed,
+                                       TimePoint now) {
+  const bool is_long =
+      elapsed >= std::max(min_stall_duration, stall_factor * std::exchange(iteration_duration_, elapsed));
+  if (is_long) stall_backlog_end_time_ = now + elapsed / 2;
+  const bool is_stall = (is_long && get_longer_delay(delays) < max_stall_backlog_delay) ||
+                        (now < stall_backlog_end_time_ && delays.up_backlog_count > 0);
   if (delay < target_delay / 2 || is_stall || to_seconds(idle_time) > max_idle_share * to_seconds(elapsed) ||
       now < cut_time_ + feedback_delay) {
     trend_ = {};
@@ -99,18 +116,30 @@ void OverloadController::update_sample(QueueDelays delays, Duration idle_time, D
       duration < min_sample_duration || down_.sample.size() + up_.sample.size() < min_sample_packet_count) {
     return;
   }
-  const Duration growth = delay - std::max(down_.sample_start_delay, up_.sample_start_delay);
+  const Duration growth = get_longer_delay(delays) - std::max(down_.sample_start_delay, up_.sample_start_delay);
   const bool is_steep = trend_.rising_update_count >= sample_update_count_ && growth >= duration / 3;
-  if (delay < 2 * target_delay || delays.backlog_size < sample_start_backlog_size_ ||
-      !(is_steep || trend_.rising_period_count >= min_rising_period_count)) {
+  const bool is_shrinking =
+      delays.up_backlog_count == sample_start_backlog_count_
+          ? delays.backlog_size < sample_start_backlog_size_
+          : delays.up_backlog_count < sample_start_backlog_count_ && delays.backlog_size <= sample_start_backlog_size_;
+  const bool is_rising = is_steep || trend_.rising_period_count >= min_rising_period_count;
+  if (!has_steep_backlog(delays.up_backlog_count, now) && (delay < 2 * target_delay || is_shrinking || !is_rising))
     return restart_sample(delays, now);
-  }
   const double rate = std::max(estimate_fair_rate(delays, now), min_packet_rate);
+  // The feedback corrects a smaller error, and the lowest of many estimates would be too low.
+  if (is_limiting() && rate > base_rate_ / 2) return restart_sample(delays, now);
   if (!is_limiting()) limit_start_time_ = now;
-  base_rate_ = is_limiting() ? std::min(base_rate_, rate) : rate;
+  base_rate_ = rate;
   cut_time_ = saturation_time_ = now;
   restart_sample(delays, no_deadline);
   publish_share(delay);
+}
+
+bool OverloadController::has_steep_backlog(size_t backlog_count, TimePoint now) const {
+  const size_t handled_count = up_.sample.size();
+  return backlog_count > sample_start_backlog_count_ + handled_count / 3 &&
+         get_backlog_delay(backlog_count, static_cast<double>(handled_count) / to_seconds(now - sample_start_time_)) >=
+             2 * target_delay;
 }
 
 void OverloadController::update_trend(Duration delay, TimePoint now) {
@@ -124,6 +153,7 @@ void OverloadController::update_trend(Duration delay, TimePoint now) {
 void OverloadController::restart_sample(QueueDelays delays, TimePoint start_time) {
   sample_start_time_ = start_time;
   sample_start_backlog_size_ = delays.backlog_size;
+  sample_start_backlog_count_ = delays.up_backlog_count;
   sample_update_count_ = 0;
   down_.sample.clear();
   down_.sample_start_delay = delays.down;
@@ -139,7 +169,11 @@ double OverloadController::estimate_fair_rate(QueueDelays delays, TimePoint now)
                       seconds);
   };
   const double down_seconds = options_.is_downstream_fifo ? get_arrival_seconds(down_, delays.down) : seconds;
-  const double up_seconds = get_arrival_seconds(up_, delays.up);
+  // More packets have arrived than the sample has if the backlog has grown.
+  const double growth_ratio = static_cast<double>(std::max(delays.up_backlog_count, sample_start_backlog_count_) -
+                                                  sample_start_backlog_count_) /
+                              static_cast<double>(up_.sample.size() + 1);
+  const double up_seconds = std::min(get_arrival_seconds(up_, delays.up), seconds / (1 + growth_ratio));
   const std::vector<double> down_counts = count_bundle_packets(down_.sample);
   const std::vector<double> up_counts = count_bundle_packets(up_.sample);
   const double capacity =
@@ -151,7 +185,7 @@ double OverloadController::estimate_fair_rate(QueueDelays delays, TimePoint now)
   while (high_rate > 1.02 * low_rate) {
     const double rate = std::sqrt(low_rate * high_rate);
     double load = 0;
-    for (const double count : down_counts) load += std::min(count / down_seconds, rate);
+    for (const double count : down_counts) load += get_admitted_rate(count / down_seconds, rate);
     for (const double count : up_counts) load += options_.upstream_cost * std::min(count / up_seconds, rate / ratio);
     (load > cut_utilization * capacity ? high_rate : low_rate) = rate;
   }

@@ -44,6 +44,8 @@ class OverloadController {
     // What is left in the queues whose size is known, in any unit. The delay of a single burst grows while this
     // shrinks.
     size_t backlog_size = 0;
+    // The upstream packets that wait for their bundles' turns at a gateway. `up` is the delay before that.
+    size_t up_backlog_count = 0;
   };
 
   explicit OverloadController(Options options) : options_(options) {}
@@ -96,7 +98,9 @@ class OverloadController {
     if (sample_start_time_ != no_deadline) [[unlikely]]
       direction.sample.push_back(bundle_id);
   }
-  void update_sample(QueueDelays delays, Duration idle_time, Duration elapsed, TimePoint now);
+  void update_sample(QueueDelays delays, Duration delay, Duration idle_time, Duration elapsed, TimePoint now);
+  // Returns whether the upstream backlog has grown during the sample as fast as at 1.3 times the capacity.
+  [[nodiscard]] bool has_steep_backlog(size_t backlog_count, TimePoint now) const;
   void update_trend(Duration delay, TimePoint now);
   void restart_sample(QueueDelays delays, TimePoint start_time);
   // Returns the downstream rate at which the sample's bundles would have offered no more than the thread has handled.
@@ -123,7 +127,10 @@ class OverloadController {
   double delay_integral_ = 0;
   TimePoint sample_start_time_ = no_deadline;
   size_t sample_start_backlog_size_ = 0;
+  size_t sample_start_backlog_count_ = 0;
   int sample_update_count_ = 0;
+  // Until then, the packets of a stall move from the sockets to the upstream backlog, which therefore grows.
+  TimePoint stall_backlog_end_time_ = distant_past;
   Trend trend_;
   TimePoint cut_time_ = distant_past;
   TimePoint limit_start_time_ = distant_past;

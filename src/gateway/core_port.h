@@ -64,7 +64,7 @@ class CorePort {
   static constexpr uint32_t max_bundle_packet_rate = 250'000;
 
   // The initial value of set_thread_share().
-  static constexpr Duration share_burst_duration = 64ms;
+  static constexpr Duration share_burst_duration = 100ms;
 
   virtual ~CorePort() = default;
 
@@ -118,7 +118,8 @@ class CorePort {
   // The kernel drops the bundle's downstream packets above `packet_rate` per second.
   virtual void set_packet_rate_limit(BundleId /*bundle_id*/, uint32_t /*packet_rate*/) {}
   // It also drops those above the lower of two rates of FairShare, that of the bundle's owner and that of this thread,
-  // and spares the bundle's calls. Unused share lasts for `burst_duration`.
+  // and spares the bundle's calls. A bundle far above that rate gets two thirds of it. Unused share lasts for
+  // `burst_duration`.
   virtual void set_owner_share(BundleId /*bundle_id*/, uint32_t /*packet_rate*/) {}
   virtual void set_thread_share(uint32_t /*packet_rate*/, Duration /*burst_duration*/) {}
 };

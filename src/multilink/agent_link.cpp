@@ -134,6 +134,7 @@ void AgentLink::apply_role_frames(const Frames& frames, TimePoint /*now*/) {
   if (frames.attachment) {
     apply_rate_plan();
     apply_count_mark();
+    apply_owner_lateness(get_attachments().is_peer_late());
   }
   if (frames.hints) hints_ = *frames.hints;
   if (frames.probe_request != 0) path_manager_.handle_probe_request(frames.probe_request);

@@ -16,6 +16,9 @@ constexpr Duration timeout_margin = 15ms;
 constexpr Duration max_return_skew = 70ms;
 constexpr Duration unknown_delay_timeout = 1200ms;
 constexpr Duration max_timeout = 3s;
+// While the owner is late, each timeout is this much longer, and each receipt with progress restarts it. Otherwise the
+// repairs and probes of all sites would keep the owner overloaded (journal/fair_share.md).
+constexpr Duration late_owner_margin = 400ms;
 // The ordered stream waits for such a queue. A much longer one would cause retransmission timeouts in TCP.
 constexpr Duration max_replaceable_queue = 80ms;
 // How long an overdue datagram can still be confirmed.
@@ -156,9 +159,10 @@ bool ChannelSender::handle_receipt(const ChannelReceipt& receipt, TimePoint peer
 TimePoint ChannelSender::get_deadline() const {
   if (log_.get_in_flight_bytes() == 0) return no_deadline;
   TimePoint deadline = log_.get_data_receipt_time();
-  if (deadline != no_deadline) deadline += get_data_timeout();
+  if (deadline != no_deadline) deadline += get_data_timeout() + (is_owner_late_ ? late_owner_margin : 0ms);
   if (log_.get_probe_receipt_time() != no_deadline)
     deadline = std::min(deadline, log_.get_probe_receipt_time() + get_probe_timeout());
+  if (is_owner_late_) deadline = std::max(deadline, last_sample_time_ + late_owner_margin);
   // How long a burst takes on a channel of unknown rate is unknown too, so none is overdue while receipts arrive.
   if (controller_.is_measured() || is_stalled_) return deadline;
   return std::max(deadline, last_sample_time_ + max_thin_line_receipt_gap);
@@ -217,7 +221,7 @@ Duration ChannelSender::get_probe_timeout() const {
   const Duration rtt = get_rtt();
   if (rtt == Duration::zero()) return unknown_delay_timeout;
   const Duration deviation = forward_delay_.get_deviation() + reverse_delay_.get_deviation();
-  return std::min(rtt + 3 * deviation + timeout_margin, max_timeout);
+  return std::min(rtt + 3 * deviation + timeout_margin + (is_owner_late_ ? late_owner_margin : 0ms), max_timeout);
 }
 
 size_t ChannelSender::get_window(TimePoint now) const {

@@ -59,6 +59,8 @@ class ChannelSender {
 
   // Other channels could easily carry what this one does, so a long queue on it counts as a stall.
   void set_replaceable(bool is_replaceable) { is_replaceable_ = is_replaceable; }
+  // See AttachmentFrame::is_late.
+  void set_owner_late(bool is_late) { is_owner_late_ = is_late; }
   // Sets a constant part of get_failure_cost().
   void set_transport_cost(Duration cost) { transport_cost_ = cost; }
   [[nodiscard]] TimePoint get_deadline() const;
@@ -169,6 +171,7 @@ class ChannelSender {
   bool is_stalled_ = false;
   bool is_waiting_ = false;
   bool is_replaceable_ = false;
+  bool is_owner_late_ = false;
   bool has_foreign_queue_ = false;
   bool is_burst_limited_ = false;
   bool carries_slow_start_ = false;

@@ -66,6 +66,13 @@ void Connection::set_options(const LinkOptions& options) {
   receiver_.get_reassembler().set_gap_timeout(options.gap_timeout);
 }
 
+void Connection::apply_owner_lateness(bool is_late) {
+  if (std::exchange(is_owner_late_, is_late) == is_late) return;
+  for (Channel* const channel : channels_) channel->sender.set_owner_late(is_late);
+  channels_.wake_channels(channels_.get_in_flight_mask());
+  request_poll();
+}
+
 void Connection::set_rate_limit(uint32_t kilobits_per_second) {
   sender_.get_source().set_rate_limit(kilobits_per_second);
   request_poll();
@@ -83,6 +90,7 @@ void Connection::start_term(const TermParameters& parameters, TimePoint now) {
   state_timers_ = {};
   peer_clock_ = {};
   attachments_.start_term(now);
+  apply_owner_lateness(false);
   documents_.start_term();
   has_unconfirmed_document_ = is_document_part_due_ = false;
   newest_peer_time_ = next_floor_time_ = distant_past;
@@ -101,6 +109,7 @@ Channel& Connection::get_channel(ChannelIndex index, TimePoint now) {
   auto channel = std::make_unique<Channel>(index, sender_.get_source().get_buffer(),
                                            static_cast<SentLogListener&>(*this), return_delay_, now);
   channel->is_configured = is_new_channel_configured();
+  channel->sender.set_owner_late(is_owner_late_);
   return channels_.add_channel(std::move(channel));
 }
 

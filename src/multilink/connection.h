@@ -128,6 +128,8 @@ class Connection : protected ReassemblerListener,
   void set_options(const LinkOptions& options);
   // Sets DatagramFlags::batch_level of the following datagrams.
   void announce_batch_level(uint8_t level) { announced_batch_level_ = level; }
+  // See AttachmentFrame::is_late.
+  void apply_owner_lateness(bool is_late);
 
   [[nodiscard]] const LinkOptions& get_options() const { return options_; }
   [[nodiscard]] LinkListener& get_listener() const { return listener_; }
@@ -182,6 +184,7 @@ class Connection : protected ReassemblerListener,
   bool has_unconfirmed_document_ = false;
   bool is_document_part_due_ = false;
   uint8_t announced_batch_level_ = 0;
+  bool is_owner_late_ = false;
   StateTimers state_timers_;
   LinkListener& listener_;
   PathManager& paths_;

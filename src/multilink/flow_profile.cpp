@@ -15,9 +15,7 @@ constexpr size_t min_full_packet_size = 1260;
 // A sample of the rate covers at least this time and this many packets.
 constexpr Duration min_sample_duration = 120ms;
 constexpr uint8_t min_sample_packet_count = 6;
-// Voice codecs send a packet of this size at least this often, including the headers of a tunnel.
-constexpr size_t min_voice_packet_size = 100;
-constexpr size_t max_voice_packet_size = 500;
+// Voice codecs send a packet at least this often.
 constexpr Duration max_voice_interval = 70ms;
 constexpr uint8_t min_call_score = 12;
 constexpr Duration speech_pause = 5s;

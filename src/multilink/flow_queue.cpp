@@ -210,6 +210,15 @@ QueuedPacket FlowQueue::dequeue_by_priority(const QueueLimits& limits, TimePoint
   return {};
 }
 
+std::optional<FlowQueue::FlowIndex> FlowQueue::find_call_flow() const {
+  for (const FlowIndex index : priority_flows_) {
+    const Flow& flow = flows_[index];
+    if (flow.profile.has_call() && !flow.packets.empty() && flow.packets.front().size <= max_voice_packet_size)
+      return index;
+  }
+  return std::nullopt;
+}
+
 QueuedPacket FlowQueue::dequeue_by_deficit(const QueueLimits& limits, TimePoint now) {
   while (!empty() && !(new_flows_.empty() && old_flows_.empty())) {
     const bool is_new = !new_flows_.empty();

@@ -54,6 +54,11 @@ class FlowQueue {
   QueuedPacket dequeue(const QueueLimits& limits, TimePoint now);
   // Counts `size` bytes against the share of the flows without priority.
   void charge_transfers(size_t size);
+  // These two concern the flows of voice that have priority, and ignore the batch. The second requires the first.
+  [[nodiscard]] bool has_call_packet() const { return find_call_flow().has_value(); }
+  QueuedPacket dequeue_call_packet(const QueueLimits& limits, TimePoint now) {
+    return pop_managed_packet(flows_[*find_call_flow()], limits, now);
+  }
   // Moves the batch to the queues of its flows. Call it when the channels have not taken all of it.
   void distribute_batch();
   // Marks and returns a packet that stays queued behind at least `lead_bytes` of packets that are not preloaded.
@@ -159,6 +164,7 @@ class FlowQueue {
   FlowIndex get_flow_index(uint16_t key);
   // Returns null if no flow has `key`.
   [[nodiscard]] const Flow* find_flow(uint16_t key) const;
+  [[nodiscard]] std::optional<FlowIndex> find_call_flow() const;
   FlowIndex add_flow(uint16_t key);
   void start_flow(Flow& flow, const FlowIdentity& identity, ByteView packet, TimePoint now);
   // Puts the flow into priority_flows_, or else at the end of `list`.

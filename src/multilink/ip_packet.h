@@ -21,6 +21,14 @@ struct FlowIdentity {
   uint64_t fragment_address_hash = 0;
 };
 
+// Voice codecs send packets of these sizes, including the headers of a tunnel.
+inline constexpr size_t min_voice_packet_size = 100;
+inline constexpr size_t max_voice_packet_size = 500;
+
+inline bool is_voice_packet(const FlowIdentity& flow, size_t size) {
+  return flow.is_expedited || (!flow.is_tcp && size >= min_voice_packet_size && size <= max_voice_packet_size);
+}
+
 // FlowClassifier also finds the flow of an IP fragment without ports.
 FlowIdentity identify_flow(ByteView packet);
 // Returns a hash of the source and the destination address, or 0 for anything but IPv4 and IPv6.

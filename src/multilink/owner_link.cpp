@@ -68,6 +68,12 @@ void OwnerLink::announce_policies(uint32_t kilobits_per_second, std::optional<Ou
   request_poll();
 }
 
+void OwnerLink::announce_lateness(bool is_late, TimePoint now) {
+  if (!get_attachments().set_late(is_late, now)) return;
+  apply_owner_lateness(is_late);
+  has_unsent_rate_plan_ = true;
+}
+
 // An agent that does not know its plan sends its whole queue at the rate of its channels.
 void OwnerLink::mark_changed_state(TimePoint now) {
   if (has_unsent_rate_plan_ && send_attachment(now)) has_unsent_rate_plan_ = false;

@@ -5,6 +5,9 @@ namespace {
 
 // Less room than this in a datagram is not worth a fragment header.
 constexpr size_t min_frame_room = 2 * max_fragment_header_size;
+constexpr Duration min_rate_limit_wait = 2ms;
+// See BatchTimer.
+constexpr Duration rate_limit_wait_per_level = 10ms;
 
 // Returns whether `transmission` follows the last frame of `pieces` in one piece.
 bool continues_piece(const Transmission& transmission, const PieceList& pieces) {
@@ -175,12 +178,17 @@ void PacketSource::write_duplicates(ByteWriter& writer) {
 
 QueuedPacket PacketSource::take_packet(const Context& context) {
   if (!can_number_packet()) return {};
-  const QueuedPacket packet = queue_.dequeue(context.queue_limits, context.now);
+  const bool is_limited = rate_release_time_ != no_deadline;
+  const QueuedPacket packet = is_limited ? queue_.dequeue_call_packet(context.queue_limits, context.now)
+                                         : queue_.dequeue(context.queue_limits, context.now);
   if (!packet) return packet;
-  rate_limiter_.set_burst_duration(get_preloaded_bytes() > 0 ? late_binding_burst_duration : plain_burst_duration);
+  // The extra wait lets several packets share a timer, a datagram and a system call.
+  const Duration batch_wait = queue_.get_batch_level(context.now) * rate_limit_wait_per_level;
+  rate_limiter_.set_burst_duration((get_preloaded_bytes() > 0 ? late_binding_burst_duration : plain_burst_duration) +
+                                   batch_wait);
   rate_limiter_.charge_packet(packet.size, context.now);
-  // The extra wait lets several packets share a timer and a system call.
-  if (rate_limiter_.get_release_time() > context.now) rate_release_time_ = rate_limiter_.get_release_time() + 2ms;
+  if (!is_limited && rate_limiter_.get_release_time() > context.now)
+    rate_release_time_ = rate_limiter_.get_release_time() + min_rate_limit_wait + batch_wait;
   const SequenceNumber sequence = buffer_.get_range().end;
   listener_.handle_packet_numbered(sequence, packet.get_bytes());
   if (is_duplicating_ && packet.may_be_duplicated) duplicates_.push_back({.number = sequence, .attempt = 1});

@@ -44,7 +44,9 @@ class PacketSource final : private FlowQueueListener {
   void release_held_packets(TimePoint now) {
     poll_time_ = now;
     queue_.release_held_flows(now);
-    if (now < rate_release_time_) return;
+    if (rate_release_time_ == no_deadline) return;
+    // can_number_packet() looks for calls in the queues of the flows.
+    if (now < rate_release_time_) return queue_.distribute_batch();
     rate_release_time_ = no_deadline;
     last_rate_release_time_ = now;
   }
@@ -106,6 +108,8 @@ class PacketSource final : private FlowQueueListener {
   // Of the rate limit. Bindings must make up for the time in which a fast channel below that rate sends a flow's lead.
   static constexpr Duration plain_burst_duration = 20ms;
   static constexpr Duration late_binding_burst_duration = 150ms;
+  // A call does not wait for the rate limit until it is this far ahead. The other flows then wait longer.
+  static constexpr Duration max_call_debt = 250ms;
 
   void handle_packet_dropped(ByteView packet) override { listener_.handle_packet_dropped(packet); }
   void cancel_preload(const PacketDescriptor& packet) override {
@@ -115,7 +119,9 @@ class PacketSource final : private FlowQueueListener {
   PayloadStatus get_preload_status(const PacketDescriptor& packet) override { return payloads_.get_status(packet); }
 
   [[nodiscard]] bool can_number_packet() const {
-    return queue_.has_ready_packet() && rate_release_time_ == no_deadline && !buffer_.is_full(window_);
+    if (!queue_.has_ready_packet() || buffer_.is_full(window_)) return false;
+    return rate_release_time_ == no_deadline ||
+           (rate_limiter_.get_release_time() < poll_time_ + max_call_debt && queue_.has_call_packet());
   }
   // A lost payload is sent like any other packet when it reaches the head of its flow, unless so many are lost that a
   // slow channel repairs them sooner.

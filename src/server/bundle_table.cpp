@@ -158,6 +158,7 @@ void BundleTable::update_fair_share(Duration busy_time, Duration datagram_delay,
   const double queue_seconds =
       static_cast<double>(trunks_.get_queued_cost()) / std::max(overload.get_downstream_cost_rate(), 1.0);
   const auto queue_delay = std::chrono::duration_cast<Duration>(std::min(queue_seconds, 1.0) * 1s);
+  environment_.lateness.record_delay(datagram_delay, now);
   overload.add_busy_time(busy_time);
   // A queue that waits for an idle worker has another cause, such as a lossy trunk.
   const bool is_saturated = overload.is_saturated(now);

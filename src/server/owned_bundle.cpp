@@ -214,6 +214,7 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
                                   .first_receive_sequence = position_->get_position()};
   link_ = std::make_unique<OwnerLink>(environment_.options.link, parameters, environment_.pool,
                                       static_cast<LinkListener&>(*this), now);
+  is_late_ = false;
   link_->get_preload_budget() = preload_budget_;
   link_->set_write_bound(write_bound_.bound, write_bound_.deadline);
   if (!position_->get_position()) link_->set_unwritten_terms(list_unwritten_terms(account_.get_terms(generation_)));
@@ -277,7 +278,10 @@ std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, cons
   const ReceiveResult result = link_->handle_datagram(header, datagram, now, is_oversized, queue_delay_ms * 1ms);
   std::optional<ChannelPath>& channel = channels_[header.channel];
   if (result.drop_reason && site_.try_count_speed_datagram(*link_, datagram, now)) return std::nullopt;
-  if (!result.drop_reason) ++datagram_count_;
+  if (!result.drop_reason) {
+    ++datagram_count_;
+    lateness_.record_delay(queue_delay_ms * 1ms, now);
+  }
   if (result.has_new_document) {
     site_.handle_status(*link_, now);
     send_site_settings();
@@ -322,6 +326,20 @@ void OwnedBundle::poll_upstream_throttle(TimePoint now) {
   const uint32_t share =
       select_lower_rate(environment_.overload.get_share().up_packet_rate, trunk_.get_up_packet_rate());
   if (upstream_throttle_.update_limit(share, now)) announce_policies(now);
+  const bool is_late =
+      environment_.overload.is_limiting() || environment_.lateness.is_late(now) || lateness_.is_late(now);
+  if (std::exchange(is_late_, is_late) != is_late) link_->announce_lateness(is_late, now);
+  if (upstream_throttle_.take_call_notice(now)) send_call_notices(now);
+}
+
+void OwnedBundle::send_call_notices(TimePoint now) {
+  trunk_.send_record(trunk::CallNotice{get_id()});
+  boost::container::static_vector<ServerId, max_channel_count + 1> server_ids{environment_.options.server_id};
+  for (const std::optional<ChannelPath>& channel : channels_) {
+    if (channel && std::ranges::count(server_ids, channel->ingress_id) == 0) server_ids.push_back(channel->ingress_id);
+  }
+  for (const ServerId id : server_ids)
+    environment_.notify_ingress(id, TunnelRecordKind::call, {.bundle_id = get_id()}, now);
 }
 
 TimePoint OwnedBundle::poll_uncertain_packets(TimePoint now) {
@@ -440,7 +458,8 @@ void OwnedBundle::release_slots() {
 }
 
 void OwnedBundle::release_slot(ChannelIndex channel) {
-  environment_.release_slot(channels_[channel]->ingress_id, {.channel = channel, .bundle_id = get_id()});
+  environment_.notify_ingress(channels_[channel]->ingress_id, TunnelRecordKind::release,
+                              {.channel = channel, .bundle_id = get_id()}, link_time_);
 }
 
 MutableByteView OwnedBundle::append_datagram(ChannelIndex channel, size_t size) {
@@ -451,7 +470,7 @@ MutableByteView OwnedBundle::append_datagram(ChannelIndex channel, size_t size) 
 
 void OwnedBundle::deliver_packet(SequenceNumber sequence, ByteView packet) {
   environment_.overload.count_upstream_packet(get_id(), packet.size());
-  upstream_throttle_.count_packet(packet.size());
+  upstream_throttle_.count_packet(packet, link_time_);
   if (is_blocked(packet, /*is_upstream=*/true)) [[unlikely]]
     return skip_packets({sequence, sequence + 1}, LossReason::ignored);
   if (!upstream_policer_.try_admit_packet(sequence, packet.size(), link_time_))

@@ -10,6 +10,7 @@
 #include "base/token_bucket.h"
 #include "multilink/owner_link.h"
 #include "server/channel_rate_meter.h"
+#include "server/lateness_meter.h"
 #include "server/managed_site.h"
 #include "server/site_transport.h"
 #include "server/trunk_client.h"
@@ -25,8 +26,8 @@ struct BundleEnvironment {
   SiteTransport& transport;
   RandomSource& random;
   std::function<void(WorkerEvent)> post_event;
-  // Frees a channel's slot at the ingress server.
-  std::function<void(ServerId ingress_id, const ChannelHeader&)> release_slot;
+  // The kind is `release` or `call`. The ingress server may be this one.
+  std::function<void(ServerId ingress_id, TunnelRecordKind, const ChannelHeader&, TimePoint)> notify_ingress;
   std::optional<OutagePolicy> outage_policy;
   std::shared_ptr<const ProfileTable> profiles;
   // Bounds the copies of receipts for all of a worker's bundles, because overload makes every channel lossy.
@@ -34,6 +35,8 @@ struct BundleEnvironment {
   // See BatchLevelMeter.
   uint8_t batch_level = 0;
   OverloadController overload{{.upstream_cost = 1.5, .is_downstream_fifo = false}};
+  // Of this worker's sockets.
+  LatenessMeter lateness;
 };
 
 // What the next term of a bundle needs to send to the site before it has heard from it.
@@ -88,6 +91,10 @@ class OwnedBundle final : private LinkListener {
   void handle_record(const trunk::WriteBound& record, TimePoint now);
   void handle_command(const MoveBundle& command, TimePoint now);
 
+  // Returns whether the worker must drop the site's datagrams, which holds its packets at the site.
+  [[nodiscard]] bool refuses_datagrams(TimePoint now) const {
+    return trunk_.is_congested() || upstream_throttle_.is_exceeded(now);
+  }
   // These two require has_term(header).
   std::optional<DropReason> handle_datagram(ServerId ingress_id, const ChannelHeader& header,
                                             const TunnelRecord& record, TimePoint now);
@@ -150,6 +157,7 @@ class OwnedBundle final : private LinkListener {
   [[nodiscard]] bool needs_new_term() const;
   TimePoint poll_uncertain_packets(TimePoint now);
   void poll_upstream_throttle(TimePoint now);
+  void send_call_notices(TimePoint now);
   void report_write_bound(SequenceNumber bound);
   TimePoint poll_checkpoint(TimePoint now);
   TimePoint poll_confirmation(TimePoint now);
@@ -189,6 +197,8 @@ class OwnedBundle final : private LinkListener {
   // These two spare the packet path a read of `site_`.
   bool is_restricted_ = false;
   bool has_speed_step_ = false;
+  // What the link has announced.
+  bool is_late_ = false;
   // When the packets that a handover returned to the gateway were first queued, in reverse order. If this owner
   // continues, they arrive before any other packet and keep their age, so that the limit on the queue delay holds.
   std::vector<TimePoint> returned_enqueue_times_;
@@ -207,6 +217,8 @@ class OwnedBundle final : private LinkListener {
   std::optional<SequenceNumber> forwarded_below_;
   UpstreamPolicer upstream_policer_;
   UpstreamThrottle upstream_throttle_;
+  // It includes the ingress servers.
+  LatenessMeter lateness_;
   // The time of the current call into the link.
   TimePoint link_time_;
   TimePoint next_checkpoint_time_ = distant_past;

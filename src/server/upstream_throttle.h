@@ -4,6 +4,9 @@
 #include <utility>
 
 #include "base/overload_controller.h"
+#include "multilink/rate_limiter.h"
+#include "server/call_detector.h"
+#include "wire/trunk.h"
 
 namespace stackbond {
 
@@ -13,30 +16,45 @@ namespace stackbond {
 // ones.
 class UpstreamThrottle {
  public:
-  void count_packet(size_t size) {
+  void count_packet(ByteView packet, TimePoint now) {
     ++packet_count_;
-    voice_share_ += ((size > min_voice_size && size <= max_voice_size ? 1.0F : 0.0F) - voice_share_) / 32;
-    max_size_ = std::max(static_cast<float>(size), max_size_ * (1 - 1 / max_size_count));
-    mean_size_ += (static_cast<float>(size) - mean_size_) / (size_count_ += size_count_ < max_size_count ? 1 : 0);
+    call_detector_.add_packet(packet, now);
+    size_count_ += size_count_ < max_size_count ? 1 : 0;
+    mean_size_ += (static_cast<float>(packet.size()) - mean_size_) / size_count_;
+    if (kbps_ == 0 || now < enforcement_time_) return;
+    policer_.charge_packet(packet.size(), now);
+    policer_.limit_debt(max_debt, now);
   }
 
   // Returns whether get_kbps() has changed.
   bool update_limit(uint32_t packet_rate, TimePoint now) {
     if (packet_rate == 0) return std::exchange(kbps_, 0) != 0;
     const bool is_near_limit = packet_count_ >= min_packet_count && measure_kbps(now) >= kbps_ / 2.0;
-    const double call_kbps = std::max<double>(min_call_kbps, max_size_ * 8 / to_milliseconds(max_call_delay));
     const auto kbps = static_cast<uint32_t>(std::clamp<double>(
-        packet_rate * mean_size_ / 125.0, voice_share_ >= min_voice_share ? call_kbps : min_kbps, INT32_MAX));
+        packet_rate * mean_size_ / 125.0, call_detector_.has_call(now) ? min_call_kbps : min_kbps, INT32_MAX));
     const bool is_cut = kbps_ == 0 || kbps < kbps_ / 2;
-    const bool is_different = std::max(kbps, kbps_) - std::min(kbps, kbps_) > (is_near_limit ? kbps_ / 16 : kbps_);
+    const bool is_different = std::max(kbps, kbps_) - std::min(kbps, kbps_) > (is_near_limit ? kbps_ / 8 : kbps_);
     if (!is_cut && (!is_different || now < change_time_ + min_change_interval)) return false;
+    if (is_cut) enforcement_time_ = now + enforcement_delay;
     kbps_ = kbps;
+    policer_.set_rate(kbps + kbps / 8);
     change_time_ = now;
     return true;
   }
 
   // 0 means no limit.
   [[nodiscard]] uint32_t get_kbps() const { return kbps_; }
+  // Returns whether the site has ignored its limit. The owner then drops its datagrams, which it must repair.
+  [[nodiscard]] bool is_exceeded(TimePoint now) const { return kbps_ != 0 && now < policer_.get_release_time(); }
+
+  // Returns true once per trunk::call_notice_interval while the site has a call and follows its limit.
+  bool take_call_notice(TimePoint now) {
+    if (!call_detector_.has_call(now)) return false;
+    if (is_exceeded(now)) notice_time_ = now;
+    if (now < notice_time_ + trunk::call_notice_interval) return false;
+    notice_time_ = now;
+    return true;
+  }
 
  private:
   // Returns the rate since the previous call.
@@ -49,28 +67,26 @@ class UpstreamThrottle {
   static constexpr float max_size_count = 64;
   // A large packet takes under 400 ms at this rate.
   static constexpr double min_kbps = 32;
-  // A site has a call if packets of these sizes are this share of its packets. A call goes first, so a limit raises it.
-  static constexpr size_t min_voice_size = 64;
-  static constexpr size_t max_voice_size = 400;
-  static constexpr float min_voice_share = 0.27F;
-  // A call gets two thirds of it.
-  static constexpr double min_call_kbps = 128;
-  // A call waits at the site for as long as the previous packet takes at the limit.
-  static constexpr Duration max_call_delay = 30ms;
-  static constexpr Duration min_change_interval = 50ms;
+  // A call gets two thirds of it. At an agent of release 0.3.0, it waits for as long as the previous packet takes.
+  static constexpr double min_call_kbps = 192;
+  static constexpr Duration min_change_interval = 100ms;
+  // What a site has sent before a cut arrives within this time, and a repair releases no more than this much at once.
+  static constexpr Duration enforcement_delay = 2s;
+  // Below the time after which a site reports a stall.
+  static constexpr Duration max_debt = 200ms;
 
   // Since `update_time_`.
   uint32_t packet_count_ = 0;
   uint32_t kbps_ = 0;
-  // A moving average.
-  float voice_share_ = 0;
   // The moving average of the latest `size_count_` packets.
   float mean_size_ = 500;
   float size_count_ = 0;
-  // Falls as slowly.
-  float max_size_ = 0;
+  CallDetector call_detector_;
+  TimePoint notice_time_ = distant_past;
   TimePoint update_time_ = distant_past;
   TimePoint change_time_ = distant_past;
+  TimePoint enforcement_time_ = distant_past;
+  RateLimiter policer_{enforcement_delay};
 };
 
 }  // namespace stackbond

@@ -34,10 +34,10 @@ class Worker::Impl {
         transport_(options, worker_index, environment_.site_sender, environment_.tunnel_sender, environment_.random,
                    status_.counters),
         ingress_(environment_.channel_quota),
-        bundles_({options, pool_, transport_, environment_.random,
-                  std::bind_front(&ControlQueue::post_event, &control_queue_),
-                  [this](ServerId ingress_id, const ChannelHeader& header) { release_slot(ingress_id, header); }},
-                 environment_.trunks, status_.counters),
+        bundles_(
+            {options, pool_, transport_, environment_.random,
+             std::bind_front(&ControlQueue::post_event, &control_queue_), std::bind_front(&Impl::notify_ingress, this)},
+            environment_.trunks, status_.counters),
         request_limiter_(options),
         stale_data_filter_(stale_data_filter_size) {}
 
@@ -221,7 +221,8 @@ class Worker::Impl {
         ++status_.counters[WorkerCounter::datagrams_relayed];
         return transport_.send_from_ingress(record.path, record.datagram);
       case TunnelRecordKind::release:
-        return ingress_.release_slot(header);
+      case TunnelRecordKind::call:
+        return notify_ingress(options_.server_id, record.kind, header, now);
     }
   }
 
@@ -250,7 +251,7 @@ class Worker::Impl {
   void handle_forwarded_datagram(OwnedBundle* bundle, ForwardedBatch::Entry entry, TimePoint now) {
     auto& [ingress_id, header, record] = entry;
     if (bundle == nullptr || !bundle->has_term(header)) return handle_stale_data(ingress_id, header, record, now);
-    if (bundle->get_trunk().is_congested()) return count_drop(DropReason::overload);
+    if (bundle->refuses_datagrams(now)) return count_drop(DropReason::overload);
     if (record.kind != TunnelRecordKind::forward) {
       if (const auto drop_reason = bundle->verify_datagram(header, record.datagram)) return count_drop(*drop_reason);
     }
@@ -282,12 +283,15 @@ class Worker::Impl {
     std::ranges::copy(refusal, transport_.append_site_datagram(header.bundle_id, channel, refusal.size()).begin());
   }
 
-  void release_slot(ServerId ingress_id, const ChannelHeader& header) {
-    if (ingress_id == options_.server_id) return ingress_.release_slot(header);
+  void notify_ingress(ServerId ingress_id, TunnelRecordKind kind, const ChannelHeader& header, TimePoint now) {
+    if (ingress_id == options_.server_id) {
+      if (kind == TunnelRecordKind::release) return ingress_.release_slot(header);
+      return environment_.prioritize_bundle(header.bundle_id, now + trunk::call_notice_lifetime);
+    }
     std::array<uint8_t, channel_header_size> datagram{};
     ByteWriter writer(datagram);
     write_channel_header(header, writer);
-    transport_.send_record(ingress_id, header.bundle_id, {TunnelRecordKind::release, {}, datagram});
+    transport_.send_record(ingress_id, header.bundle_id, {kind, {}, datagram});
   }
 
   // The control thread finds the current owner, which answers with an announcement.

@@ -26,6 +26,8 @@ struct WorkerEnvironment {
   std::function<size_t()> get_event_backlog;
   // Returns the number of datagrams for which the receive buffer of the worker's tunnel socket had no room.
   std::function<uint32_t()> read_tunnel_drop_count = [] { return 0; };
+  // The bundle has a call. Until the given time, its site's datagrams should reach the worker before the others.
+  std::function<void(BundleId, TimePoint)> prioritize_bundle = [](BundleId, TimePoint) {};
 };
 
 // The data plane of one thread. It forwards and owns the bundles whose identifier modulo the worker count is its index.

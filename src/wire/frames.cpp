@@ -31,6 +31,7 @@ constexpr uint8_t parity_marker = 5;
 constexpr uint8_t site_totals_marker = 2;
 constexpr uint8_t term_starts_marker = 3;
 constexpr uint8_t agent_version_marker = 16;
+constexpr uint8_t lateness_marker = 17;
 
 constexpr uint64_t usage_unit = 1024;
 // Five bytes of a varint.
@@ -197,6 +198,7 @@ AttachmentFrame read_attachment(ByteReader& reader) {
   }
   if (marker == agent_version_marker)
     frame.agent_version = reader.read_bytes(read_varint(reader, max_agent_version_size));
+  frame.is_late = marker == lateness_marker;
   return frame;
 }
 
@@ -391,6 +393,7 @@ void write_frame(const AttachmentFrame& frame, ByteWriter& writer) {
         write_varint(value, writer);
     }
   }
+  if (frame.is_late) writer.write(lateness_marker);
   if (frame.agent_version.empty()) return;
   writer.write(agent_version_marker);
   write_varint(frame.agent_version.size(), writer);

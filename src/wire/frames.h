@@ -175,6 +175,8 @@ struct AttachmentFrame {
   ByteView agent_version;
   // Likewise.
   TermStarts term_starts;
+  // Only from an owner, and padding for release 0.3.0. Datagrams wait at the servers, so the timeouts must be longer.
+  bool is_late = false;
 };
 
 // A part of a document of site_documents.h. It is the last frame of a datagram, and release 0.3.0 takes it for padding.

@@ -227,8 +227,18 @@ struct Credit {
   STACKBOND_FIELDS(handled_bytes, is_saturated);
 };
 
-using OwnerRecords =
-    RecordList<Claim, UpstreamPacket, Skip, Checkpoint, Hold, DownstreamPacket, Credit, WriteBound, FinalAccount>;
+// The bundle's upstream packets include a call, so they go first if the thread has a backlog. The owner repeats it
+// while that lasts, and tells the bundle's ingress servers too.
+struct CallNotice {
+  BundleId bundle_id{};
+  STACKBOND_FIELDS(bundle_id);
+};
+
+inline constexpr Duration call_notice_interval = 1s;
+inline constexpr Duration call_notice_lifetime = 3 * call_notice_interval;
+
+using OwnerRecords = RecordList<Claim, UpstreamPacket, Skip, Checkpoint, Hold, DownstreamPacket, Credit, WriteBound,
+                                FinalAccount, CallNotice>;
 using GatewayRecords = RecordList<ClaimAccepted, Fenced, DownstreamPacket, Skip, Confirmation, Hold, WriteBound>;
 
 }  // namespace stackbond::trunk

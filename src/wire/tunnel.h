@@ -14,7 +14,8 @@ namespace stackbond {
 //   forward_refused     Ingress to owner: that datagram once more, because no slot is free.
 //   relay               Owner to ingress: a datagram to send to the site.
 //   release             Owner to ingress: a channel header that names a channel whose slot is no longer needed.
-STACKBOND_NAMED_ENUM(TunnelRecordKind, forward, forward_unadmitted, admit, forward_refused, relay, release);
+//   call                Owner to ingress: a channel header that names the bundle of a trunk::CallNotice.
+STACKBOND_NAMED_ENUM(TunnelRecordKind, forward, forward_unadmitted, admit, forward_refused, relay, release, call);
 
 // As the first byte of a record, it means that the rest of the datagram is padding.
 inline constexpr uint8_t tunnel_padding_byte = 0xff;

@@ -43,7 +43,9 @@ class ForwarderTest : public testing::Test {
     void set_packet_rate_limit(BundleId /*bundle_id*/, uint32_t packet_rate) override { rate_limit = packet_rate; }
     void set_owner_share(BundleId id, uint32_t packet_rate) override { owner_shares[to_underlying(id)] = packet_rate; }
     void set_thread_share(uint32_t packet_rate, Duration /*burst_duration*/) override { thread_share = packet_rate; }
+    [[nodiscard]] std::optional<TimePoint> find_arrival_time(size_t /*index*/) const override { return arrival_time; }
 
+    std::optional<TimePoint> arrival_time;
     bool is_connected = true;
     bool is_returning_probes = true;
     // When the writes reach the deadline filter, which drops them without a report.

@@ -122,6 +122,49 @@ TEST_F(TrunkOverloadTest, OverloadedThreadLimitsTheCorePortAndTheOwnersUntilTheL
   EXPECT_EQ(core_.thread_share, 0);
 }
 
+// A poll writes 512 packets, and each bundle offers 20 in that time. The whole backlog takes 150 ms.
+TEST_F(TrunkOverloadTest, BundleWithACallAndLightBundlePassTheUpstreamBacklog) {
+  read_bytes_per_millisecond_ = SIZE_MAX;
+  send_record(trunk::CallNotice{BundleId{1}});
+  run_for(5ms);
+  run_for(50ms, [&](int index) {
+    EXPECT_LE(owned_[1].next_sequence - core_.received[1].size(), 20);
+    EXPECT_LE(owned_[light_id].next_sequence - core_.received[light_id].size(), 2);
+    for (uint32_t count = 0; count < 20 * heavy_bundle_count; ++count) send_upstream(1 + count % heavy_bundle_count);
+    if (index % 2 == 0) send_upstream(light_id);
+  });
+  EXPECT_LT(core_.received[2].size(), 400);
+  run_for(300ms);
+  for (uint32_t id = 1; id <= light_id; ++id) {
+    EXPECT_TRUE(std::ranges::is_sorted(core_.received[id]));
+    EXPECT_EQ(get_totals(id).up.delivered, owned_[id].next_sequence);
+  }
+}
+
+TEST_F(TrunkOverloadTest, LatePacketsAboveTheShareAreDroppedAndCounted) {
+  read_bytes_per_millisecond_ = SIZE_MAX;
+  run_for(2s);
+  run_for(100ms, [&](int /*index*/) {
+    for (uint32_t count = 0; count < 2000; ++count) send_upstream(1 + count % light_id);
+    forwarder_.update_fair_share(/*busy_time=*/1ms, /*core_backlog_size=*/0, now_);
+  });
+  ASSERT_THAT(core_.thread_share, testing::AllOf(testing::Gt(500), testing::Lt(10'000)));
+  EXPECT_EQ(forwarder_.get_share_drop_time(), distant_past);
+  for (int millisecond = 0; millisecond < 100; ++millisecond) {
+    core_.arrival_time = now_ - 150ms + millisecond * 1ms;
+    for (int count = 0; count < 30; ++count) send_downstream(1, 1, 1500);
+    if (millisecond % 20 == 0) send_downstream(1, call_port, 200);
+    if (millisecond % 10 == 0) send_downstream(light_id, 1, 1500);
+  }
+  EXPECT_EQ(forwarder_.get_share_drop_time(), now_);
+  core_.arrival_time.reset();
+  run_for(500ms);
+  EXPECT_EQ((flows_[{1, call_port}].received_count), 5);
+  EXPECT_EQ((flows_[{light_id, 1}].received_count), 10);
+  EXPECT_LE((flows_[{1, 1}].received_count), core_.thread_share / 10);
+  EXPECT_EQ(count_dropped_packets(1), (3000 - flows_[{1, 1}].received_count));
+}
+
 TEST_F(TrunkOverloadTest, OwnersShareAppliesAtTheCorePortForTheLengthOfATerm) {
   owner_share_ = 300;
   run_for(5ms);

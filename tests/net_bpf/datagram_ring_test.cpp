@@ -84,6 +84,27 @@ TEST_P(DatagramRingTest, CountsWhatAFullRingDrops) {
   EXPECT_EQ(ring.get_drop_count(), 2);
 }
 
+TEST_P(DatagramRingTest, UrgentKeyPassesAFullRingUntilItsEndTime) {
+  const Bytes payload{0, 0, 0, 0, 0, 1, 2, 3};
+  const auto count_urgent_datagrams = [&] {
+    pollfd entry{.fd = ring.get_descriptor(DatagramRing::Lane::urgent), .events = POLLIN};
+    poll(&entry, 1, 10'000);
+    const size_t count = ring.read_batch(DatagramRing::Lane::urgent).size();
+    ring.release_batch();
+    return count;
+  };
+  const TimePoint now = read_monotonic_clock();
+  ring.set_time(now);
+  ring.set_urgent_key(0x010203, now + 3s);
+  send_payloads(std::vector(5, Bytes(40'000)));
+  send_payloads({payload});
+  EXPECT_EQ(count_urgent_datagrams(), 1);
+  EXPECT_EQ(read_payloads(5).size(), 3);
+  ring.set_time(now + 5s);
+  send_payloads({payload});
+  EXPECT_THAT(read_payloads(1), testing::ElementsAre(payload));
+}
+
 INSTANTIATE_TEST_SUITE_P(Families, DatagramRingTest, testing::Values("127.0.0.1:0", "[::1]:0"));
 
 }  // namespace

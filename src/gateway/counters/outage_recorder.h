@@ -9,6 +9,13 @@ namespace stackbond {
 inline constexpr Duration max_copy_age =
     (ChangeQueue<FencedBundle>::tick_count_per_copy + 2) * standby::heartbeat_interval;
 
+// Returns ShardState::accounted_time for the standby and the witnesses, who get the drops above a fair share late.
+inline TimePoint get_copied_time(const ShardState& shard) {
+  const TimePoint min_time = shard.context.now - max_copy_age;
+  return std::min(shard.accounted_time,
+                  shard.context.forwarder.get_share_drop_time() > min_time ? min_time : no_deadline);
+}
+
 // Lists the intervals in which the core's packets may have reached no running gateway, in the record of a shard that
 // this gateway holds. They are the gaps of the shard's probes. The first begins where the previous holder's probes end.
 class OutageRecorder {

@@ -32,6 +32,13 @@ void DownstreamSender::queue_packet(FencedBundle& bundle, ByteView packet, TimeP
   bundle.count_queue_drops();
 }
 
+bool DownstreamSender::try_charge_priority(FencedBundle& bundle, size_t packet_size, TimePoint now) {
+  if (bundle.priority_time > now) return false;
+  bundle.priority_time = std::max(bundle.priority_time, now - priority_burst) +
+                         static_cast<int64_t>(BundleQueue::get_cost(packet_size)) * priority_time_per_cost;
+  return true;
+}
+
 bool DownstreamSender::send_with_priority(FencedBundle& bundle, uint64_t flow_hash, ByteView packet, TimePoint now) {
   GatewayTrunk& trunk = *bundle.trunk;
   BundleQueue* const queue = bundle.queue;
@@ -43,8 +50,7 @@ bool DownstreamSender::send_with_priority(FencedBundle& bundle, uint64_t flow_ha
     const auto earlier_packet = queue != nullptr ? queue->take_flow_packet(flow_hash) : std::nullopt;
     const ByteView next_packet = earlier_packet ? ByteView(*earlier_packet) : packet;
     const size_t cost = BundleQueue::get_cost(next_packet.size());
-    bundle.priority_time =
-        std::max(bundle.priority_time, now - priority_burst) + static_cast<int64_t>(cost) * priority_time_per_cost;
+    try_charge_priority(bundle, next_packet.size(), now);
     hand_to_owner(bundle, next_packet);
     if (!earlier_packet) return true;
     trunk.queued_cost -= cost;

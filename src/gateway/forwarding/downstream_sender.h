@@ -29,6 +29,8 @@ class DownstreamSender {
     }
     queue_packet(bundle, packet, now);
   }
+  // Returns false if the bundle has used up its rate of packets that pass the queues.
+  static bool try_charge_priority(FencedBundle& bundle, size_t packet_size, TimePoint now);
   // Sends the queued packets that the window allows.
   void drain_trunk(GatewayTrunk& trunk);
 

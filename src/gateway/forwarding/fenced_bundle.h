@@ -42,6 +42,10 @@ struct alignas(cache_line_size) FencedBundle {
   BundleCounters counters;
   // Its packets may pass a full trunk's queues from this time on.
   TimePoint priority_time = distant_past;
+  // Its late packets from the core have used its FairShare until this time.
+  TimePoint share_time = distant_past;
+  // See trunk::CallNotice.
+  TimePoint call_end_time = distant_past;
   // The shard's.
   ChangeLog<FencedBundle>* changes = nullptr;
   // The only incarnation that may claim `epoch`, or 0.

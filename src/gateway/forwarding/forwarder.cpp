@@ -12,8 +12,6 @@ constexpr Duration reclaim_period = 1500ms;
 constexpr Duration max_unleased_duration = timing::resume_limit + timing::stall_timeout;
 // Tells the owner that its data arrives, while its heartbeat waits behind that data.
 constexpr Duration max_answer_interval = 2 * trunk::heartbeat_interval;
-// Under a fair share, older packets have entered the ring before the limit. The calls behind them must not wait.
-constexpr Duration max_overload_delay = 80ms;
 constexpr size_t max_deferred_bytes = size_t{256} << 20;
 
 }  // namespace
@@ -108,11 +106,9 @@ void Forwarder::find_bundles(std::span<const ByteView> packets) {
 
 void Forwarder::handle_core_packets(std::span<const ByteView> packets, ByteView next_bytes) {
   find_bundles(packets);
-  const bool is_stale =
-      is_limiting() && !packets.empty() && core_port_.find_arrival_time(0).value_or(now_) < now_ - max_overload_delay;
-  if (!is_stale) budget_.count_downstream_packets(packets.size());
-  if (!packets.empty())
-    core_arrival_time_ = std::min(core_arrival_time_, core_port_.find_arrival_time(0).value_or(no_deadline));
+  const TimePoint arrival_time = packets.empty() ? no_deadline : core_port_.find_arrival_time(0).value_or(no_deadline);
+  const bool is_late = is_limiting() && arrival_time < now_ - max_core_delay;
+  core_arrival_time_ = std::min(core_arrival_time_, arrival_time);
   const size_t prefetch_step = next_bytes.size() / std::max<size_t>(packets.size(), 1);
   for (size_t index = 0, offset = 0; index < packets.size(); ++index) {
     for (; offset < (index + 1) * prefetch_step; offset += cache_line_size) prefetch_line(&next_bytes[offset]);
@@ -131,10 +127,11 @@ void Forwarder::handle_core_packets(std::span<const ByteView> packets, ByteView 
       // The ledger does not get this change, so that a stopping holder can finish its writes.
       bundle->changes->get_witness_queue().mark_urgent(*bundle);
       shard.divert_packet(bundle->id, packet, core_port_.find_arrival_time(index).value_or(now_));
-    } else if (is_stale && packet.size() > BundleQueue::max_call_packet_size) [[unlikely]] {
+    } else if (is_late && !try_admit_late_packet(*bundle, packet, arrival_time)) [[unlikely]] {
       ++counters_[GatewayCounter::core_port_dropped_packets];
-      bundle->count_queue_drops();
+      count_share_drops(*bundle, 1);
     } else {
+      budget_.count_downstream_packets(1);
       overload_.count_downstream_packet(bundle->id, packet.size());
       forward_packet(shard, *bundle, packet);
     }
@@ -193,7 +190,15 @@ void Forwarder::count_core_drops(const CoreDrops& drops) {
   counters_[GatewayCounter::core_port_dropped_packets] += drops.overflow_count;
   FencedBundle& bundle = shard->fence.get_bundle(drops.bundle_id);
   bundle.counters.count_read_packets(count);
-  bundle.count_queue_drops(count);
+  const bool has_share = bundle.trunk != nullptr && (is_limiting() || bundle.trunk->down_packet_rate != 0);
+  has_share ? count_share_drops(bundle, count) : bundle.count_queue_drops(count);
+}
+
+// Most busy bundles have such drops all the time, and a copy of each per heartbeat would take much of the thread.
+void Forwarder::count_share_drops(FencedBundle& bundle, uint64_t count) {
+  bundle.counters.count_queue_drops(count);
+  bundle.mark_changed();
+  share_drop_time_ = now_;
 }
 
 TimePoint Forwarder::poll(TimePoint now) {
@@ -203,13 +208,13 @@ TimePoint Forwarder::poll(TimePoint now) {
   replay_deferred_messages();
   for (Shard& shard : shards_) poll_attachments(shard);
   probe_added_prefixes();
-  const TimePoint backlog_time = drain_backlogs();
+  drain_backlogs();
   upstream_.write_batch();
   const TimePoint probe_time = path_.poll(now);
   upstream_.settle_entries();
   for (Shard& shard : shards_) accept_pending_claims(shard);
   const TimePoint hold_deadline = downstream_.expire_holds(now);
-  return std::min({has_backlog_ ? now + 1us : backlog_time, probe_time, hold_deadline, flush_trunks()});
+  return std::min({has_backlog() ? now + 1us : no_deadline, probe_time, hold_deadline, flush_trunks()});
 }
 
 void Forwarder::poll_lease(Shard& shard) {

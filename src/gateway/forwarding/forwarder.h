@@ -94,8 +94,8 @@ class Forwarder {
   // Writes to the core and to the trunks. Call it after the functions above.
   TimePoint poll(TimePoint now);
 
-  // Returns whether the latest poll has left upstream packets that the next one can write.
-  [[nodiscard]] bool has_backlog() const { return has_backlog_; }
+  // Returns whether the latest poll has left records that the next one can handle.
+  [[nodiscard]] bool has_backlog() const { return has_write_backlog_ || has_replay_backlog_; }
   // Applies this thread's FairShare at the core port, and tells the owners.
   void update_fair_share(Duration busy_time, size_t core_backlog_size, TimePoint now);
   // Returns how many packets the next iteration may read from the core.
@@ -110,10 +110,15 @@ class Forwarder {
   [[nodiscard]] size_t count_trunks_silent_since(TimePoint time) const;
   // Every owner has received what was sent to it before the result, which may be no_deadline.
   [[nodiscard]] TimePoint find_unhandled_time() const;
+  // Returns when the kernel's drops above a FairShare were last counted. Only the periodic copies have those.
+  [[nodiscard]] TimePoint get_share_drop_time() const { return share_drop_time_; }
   // Adds the trunks and the claimed bundles.
   void fill_status(management::GatewayStatus& status) const;
 
  private:
+  // Under a FairShare, a packet that has waited for longer in the core port has entered it above the limit.
+  static constexpr Duration max_core_delay = 40ms;
+
   enum class ShardState : uint8_t { open, closed, suspending };
   enum class AttachmentState : uint8_t { open, suspending, suspended };
 
@@ -146,7 +151,7 @@ class Forwarder {
     TimePoint suspension_deadline = no_deadline;
     // When a poll first found the lease expired, or no_deadline.
     TimePoint lease_loss_time = no_deadline;
-    // They wait for the lease, the path or the next poll's write budget, or behind such a message.
+    // They wait for the lease or the path, or behind such a message.
     std::deque<DeferredMessage> deferred_messages;
     // The `open` and `resume` signals that wait for the shard to open.
     std::map<StreamId, trunk::Signal> waiting_signals;
@@ -165,6 +170,7 @@ class Forwarder {
   void find_bundles(std::span<const ByteView> packets);
   void report_oversized_packet(ByteView packet);
   void forward_packet(Shard& shard, FencedBundle& bundle, ByteView packet);
+  void count_share_drops(FencedBundle& bundle, uint64_t count);
   void poll_lease(Shard& shard);
   void poll_attachments(Shard& shard);
   // Returns whether the thread serves no owner because of its path, so that the sites learn of the outage.
@@ -185,6 +191,8 @@ class Forwarder {
   void dispatch_record(GatewayTrunk& trunk, const trunk::FinalAccount& record);
   template <typename Record>
   void dispatch_record(GatewayTrunk& trunk, const Record& record);
+  // Returns whether an upstream packet of a bundle without a backlog must start one.
+  [[nodiscard]] bool needs_turn(const FencedBundle& bundle) const;
   // Returns the bundle if `trunk` holds its current term in `epoch`.
   FencedBundle* find_claimed_bundle(const GatewayTrunk& trunk, BundleId bundle_id, Epoch epoch);
   void handle_late_checkpoint(const trunk::Checkpoint& checkpoint);
@@ -209,21 +217,23 @@ class Forwarder {
   [[nodiscard]] bool has_earlier_message(const Shard& shard) const {
     return !shard.deferred_messages.empty() && &shard != replayed_shard_;
   }
-  [[nodiscard]] bool is_within_budget(const Shard& shard, bool is_upstream) const {
-    return can_handle_message(shard, is_upstream) && (!is_upstream || write_budget_ > 0);
-  }
   [[nodiscard]] bool can_replay_message(const Shard& shard) const;
   void defer_message(Shard& shard, GatewayTrunk& trunk, Bytes message);
   void replay_deferred_messages();
+  bool try_admit_late_packet(FencedBundle& bundle, ByteView packet, TimePoint arrival_time);
   void apply_load_report(GatewayTrunk& trunk, const trunk::LoadReport& report);
 
   // forwarder_backlog.cpp
   RecordBacklog& get_or_create_backlog(FencedBundle& bundle);
-  void remove_backlog(FencedBundle& bundle);
+  void schedule_backlog(FencedBundle& bundle) {
+    backlogs_.schedule_backlog(*bundle.backlog, now_ < bundle.call_end_time);
+  }
+  void dispatch_record(GatewayTrunk& trunk, const trunk::CallNotice& notice);
+  void finish_backlog(Shard& shard, const GatewayTrunk& trunk, BundleId bundle_id);
   // Drops the oldest packets beyond the size limit.
   void trim_backlog(FencedBundle& bundle);
   void apply_backlog_record(FencedBundle& bundle, bool drops_packet);
-  TimePoint drain_backlogs();
+  void drain_backlogs();
   [[nodiscard]] std::vector<GatewayTrunk*> list_trunks_with_backlog(ShardId shard_id) const;
 
   // forwarder_write_bounds.cpp
@@ -253,6 +263,7 @@ class Forwarder {
   DownstreamSender downstream_;
   std::map<StreamId, GatewayTrunk> trunks_;
   WriteCoalescer<StreamId> pending_trunks_{{.write_interval = 250us, .max_delay = 3500us}};
+  BacklogRotation backlogs_;
   std::deque<Shard> shards_;
   // Null for an unknown shard.
   std::vector<Shard*> shards_by_id_;
@@ -261,18 +272,15 @@ class Forwarder {
   // The shard whose first deferred message is being handled.
   const Shard* replayed_shard_ = nullptr;
   WorkBudget budget_;
-  // The upstream packets that may be written until the end of the next poll.
-  size_t write_budget_ = budget_.get_upstream_count();
-  bool has_backlog_ = false;
-  // Of the oldest upstream packet that the latest poll has replayed.
-  Duration upstream_delay_{};
+  // The upstream packets that need no turn among the backlogs until the next poll.
+  size_t direct_write_budget_ = budget_.get_upstream_count();
+  bool has_write_backlog_ = false;
+  bool has_replay_backlog_ = false;
+  TimePoint share_drop_time_ = distant_past;
   // Of the oldest packet from the core since update_fair_share().
   TimePoint core_arrival_time_ = no_deadline;
   OverloadController overload_{{.upstream_cost = WorkBudget::upstream_packet_cost}};
   std::pair<uint32_t, Duration> thread_share_{0, CorePort::share_burst_duration};
-  // In the order of their turns.
-  QueueList<RecordBacklog> backlogs_;
-  size_t backlog_count_ = 0;
   // Scratch space for prefetching.
   std::vector<BundleId> record_bundle_ids_;
   std::vector<FencedBundle*> packet_bundles_;

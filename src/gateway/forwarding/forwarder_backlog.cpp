@@ -1,41 +1,50 @@
-// The part of Forwarder that shares the writes to the core among the bundles with the most upstream packets. Their
-// confirmations slow down, which stops their agents, and the other bundles' records do not wait behind theirs.
+// The part of Forwarder that shares the writes to the core among the bundles, when they exceed the budget of a poll.
+// The confirmations of a bundle with a backlog slow down, and no other bundle's records wait behind it.
 
 #include "gateway/forwarding/forwarder.h"
 
 namespace stackbond {
 namespace {
 
-// About a millisecond of writes per poll, in turns.
-constexpr size_t max_records_per_poll = 512;
-constexpr size_t records_per_turn = 32;
-// An agent keeps less than the first unconfirmed, so only a site that ignores its window loses packets.
-constexpr size_t max_backlog_size = size_t{32} << 20;
-constexpr size_t max_total_backlog_size = size_t{256} << 20;
+// Longer turns need fewer confirmations, and shorter ones delay the light bundles less.
+constexpr size_t min_turn_size = 4;
+constexpr size_t max_turn_size = 32;
+// While a call waits, a poll writes up to this multiple of its budget.
+constexpr size_t call_budget_multiple = 3;
 
 }  // namespace
 
 RecordBacklog& Forwarder::get_or_create_backlog(FencedBundle& bundle) {
   if (!bundle.backlog) {
-    bundle.backlog = std::make_unique<RecordBacklog>(bundle);
-    backlogs_.push_back(*bundle.backlog);
-    ++backlog_count_;
+    bundle.backlog = std::make_unique<RecordBacklog>(bundle, backlogs_);
+    schedule_backlog(bundle);
   }
   return *bundle.backlog;
 }
 
-void Forwarder::remove_backlog(FencedBundle& bundle) {
-  if (std::exchange(bundle.backlog, nullptr)) --backlog_count_;
+void Forwarder::dispatch_record(GatewayTrunk& trunk, const trunk::CallNotice& notice) {
+  const auto entry = trunk.bundles.find(notice.bundle_id);
+  if (entry != trunk.bundles.end()) entry->second->call_end_time = now_ + trunk::call_notice_lifetime;
 }
 
 void Forwarder::trim_backlog(FencedBundle& bundle) {
-  const size_t max_size = std::min(max_backlog_size, max_total_backlog_size / backlog_count_);
-  while (bundle.backlog->get_size() > max_size) apply_backlog_record(bundle, /*drops_packet=*/true);
+  while (bundle.backlog->get_size() > backlogs_.get_max_size()) apply_backlog_record(bundle, /*drops_packet=*/true);
+}
+
+// The claim of a site's next session must not discard the last packets of the previous one, which nobody resends.
+void Forwarder::finish_backlog(Shard& shard, const GatewayTrunk& trunk, BundleId bundle_id) {
+  FencedBundle* const bundle = shard.fence.find_bundle(bundle_id);
+  if (bundle == nullptr || bundle->trunk != &trunk || !bundle->backlog ||
+      bundle->backlog->get_record_count() > budget_.get_upstream_count()) {
+    return;
+  }
+  while (!bundle->backlog->empty() && can_handle_message(shard, /*is_upstream=*/true))
+    apply_backlog_record(*bundle, /*drops_packet=*/false);
 }
 
 void Forwarder::apply_backlog_record(FencedBundle& bundle, bool drops_packet) {
   bundle.mark_changed();
-  trunk::OwnerRecords::parse_message(bundle.backlog->take_message(), [&]<typename Record>(const Record& record) {
+  trunk::OwnerRecords::parse_message(bundle.backlog->get_first_message(), [&]<typename Record>(const Record& record) {
     if constexpr (std::is_same_v<Record, trunk::UpstreamPacket>) {
       if (!drops_packet) return handle_record(bundle, record);
       handle_record(
@@ -44,34 +53,41 @@ void Forwarder::apply_backlog_record(FencedBundle& bundle, bool drops_packet) {
       handle_record(bundle, record);
     }
   });
+  bundle.backlog->remove_first_message();
 }
 
-TimePoint Forwarder::drain_backlogs() {
+void Forwarder::drain_backlogs() {
+  const size_t budget = direct_write_budget_ = budget_.get_upstream_count();
+  const size_t turn_size = std::clamp(budget / (backlogs_.get_backlog_count() + 1), min_turn_size, max_turn_size);
   size_t record_count = 0;
-  for (size_t blocked_count = 0; record_count < max_records_per_poll && blocked_count < backlog_count_;) {
-    RecordBacklog& backlog = backlogs_.front();
-    backlogs_.pop_front();
-    backlogs_.push_back(backlog);
+  size_t blocked_count = 0;
+  const auto get_max_count = [&] { return budget * (backlogs_.has_call_backlog() ? call_budget_multiple : 1); };
+  while (record_count < get_max_count() &&
+         blocked_count < BacklogRotation::cycle_turn_count * backlogs_.get_backlog_count()) {
+    RecordBacklog& backlog = backlogs_.start_turn();
     FencedBundle& bundle = backlog.get_bundle();
+    schedule_backlog(bundle);
     if (!can_handle_message(get_shard(bundle), /*is_upstream=*/true)) {
       ++blocked_count;
       continue;
     }
     blocked_count = 0;
     // A handover waits for the whole backlog.
-    const size_t turn_size = get_shard(bundle).state == ShardState::suspending ? SIZE_MAX : records_per_turn;
-    for (size_t count = 0; count < turn_size && !backlog.empty(); ++count, ++record_count) {
+    const size_t end_count = get_shard(bundle).state == ShardState::suspending
+                                 ? SIZE_MAX
+                                 : std::min(record_count + turn_size, get_max_count());
+    for (; record_count < end_count && !backlog.empty(); ++record_count)
       apply_backlog_record(bundle, /*drops_packet=*/false);
-    }
-    if (backlog.empty()) remove_backlog(bundle);
+    if (backlog.empty()) bundle.backlog.reset();
   }
-  return record_count >= max_records_per_poll ? now_ + 1ms : no_deadline;
+  has_write_backlog_ = record_count >= budget && backlogs_.get_backlog_count() > 0;
+  backlogs_.trim_memory();
 }
 
 std::vector<GatewayTrunk*> Forwarder::list_trunks_with_backlog(ShardId shard_id) const {
   std::vector<GatewayTrunk*> trunks;
-  for (const RecordBacklog& backlog : backlogs_) {
-    if (backlog.get_bundle().shard_id == shard_id) trunks.push_back(backlog.get_bundle().trunk);
+  for (const FencedBundle* bundle : backlogs_.list_bundles()) {
+    if (bundle->shard_id == shard_id) trunks.push_back(bundle->trunk);
   }
   return trunks;
 }

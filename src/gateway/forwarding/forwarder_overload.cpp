@@ -1,5 +1,5 @@
-// The part of Forwarder that bounds the upstream work of each poll, and applies the fair shares of this thread and of
-// the owners. Credits, heartbeats and load reports pass the records that wait.
+// The part of Forwarder that bounds the replayed messages of each poll, and applies the fair shares of this thread and
+// of the owners. Credits, heartbeats and load reports pass the records that wait.
 
 #include "gateway/forwarding/forwarder.h"
 
@@ -7,6 +7,10 @@ namespace stackbond {
 namespace {
 
 constexpr size_t messages_per_replay_turn = 32;
+// Most of them only move to a RecordBacklog, which takes about a millisecond in all.
+constexpr size_t max_replay_turn_count = 128;
+// A bundle may exceed its share by this many late packets.
+constexpr int late_burst_packet_count = 4;
 // A takeover or a handover is followed by a backlog, which ends by itself.
 constexpr Duration catch_up_duration = timing::resume_limit / 2;
 // Every bundle has unused share when a limit starts. Together, their bursts would lengthen the queue by this much.
@@ -22,21 +26,18 @@ void Forwarder::defer_message(Shard& shard, GatewayTrunk& trunk, Bytes message) 
 bool Forwarder::can_replay_message(const Shard& shard) const {
   if (shard.deferred_messages.empty()) return false;
   const uint8_t type = shard.deferred_messages.front().message[0];
-  return is_within_budget(shard, type == trunk::OwnerRecords::get_type<trunk::UpstreamPacket>());
+  return can_handle_message(shard, type == trunk::OwnerRecords::get_type<trunk::UpstreamPacket>());
 }
 
 void Forwarder::replay_deferred_messages() {
-  upstream_delay_ = {};
-  // The packets that have overtaken the deferred ones must not starve them.
-  if (has_backlog_) write_budget_ = budget_.get_upstream_count();
-  while (deferred_bytes_ > 0) {
+  size_t turn_count = 0;
+  for (; deferred_bytes_ > 0 && turn_count < max_replay_turn_count; ++turn_count) {
     Shard* oldest = nullptr;
     const auto get_time = [](const Shard& shard) { return shard.deferred_messages.front().arrival_time; };
     for (Shard& shard : shards_) {
       if (can_replay_message(shard) && (oldest == nullptr || get_time(shard) < get_time(*oldest))) oldest = &shard;
     }
     if (oldest == nullptr) break;
-    upstream_delay_ = std::max(upstream_delay_, now_ - get_time(*oldest));
     replayed_shard_ = oldest;
     for (size_t count = 0; count < messages_per_replay_turn && can_replay_message(*oldest); ++count) {
       const DeferredMessage deferred = std::move(oldest->deferred_messages.front());
@@ -50,7 +51,19 @@ void Forwarder::replay_deferred_messages() {
     }
     replayed_shard_ = nullptr;
   }
-  has_backlog_ = std::exchange(write_budget_, budget_.get_upstream_count()) == 0 && deferred_bytes_ > 0;
+  has_replay_backlog_ = turn_count == max_replay_turn_count;
+}
+
+// The calls behind a late packet must not wait for the excess, so the share applies again, and falls with the delay.
+bool Forwarder::try_admit_late_packet(FencedBundle& bundle, ByteView packet, TimePoint arrival_time) {
+  const Duration interval =
+      Duration(1s) * (now_ - arrival_time).count() / (max_core_delay.count() * thread_share_.first);
+  if (bundle.share_time <= arrival_time) {
+    bundle.share_time = std::max(bundle.share_time, arrival_time - late_burst_packet_count * interval) + interval;
+    return true;
+  }
+  return packet.size() <= max_voice_packet_size && is_voice_packet(identify_flow(packet), packet.size()) &&
+         DownstreamSender::try_charge_priority(bundle, packet.size(), now_);
 }
 
 void Forwarder::apply_load_report(GatewayTrunk& trunk, const trunk::LoadReport& report) {
@@ -64,7 +77,8 @@ void Forwarder::update_fair_share(Duration busy_time, size_t core_backlog_size, 
   });
   // The upstream packets have waited in their sockets for the previous iteration.
   const OverloadController::QueueDelays delays{now - std::min(std::exchange(core_arrival_time_, no_deadline), now),
-                                               upstream_delay_ + busy_time, core_backlog_size + deferred_bytes_};
+                                               busy_time, core_backlog_size,
+                                               has_write_backlog_ ? backlogs_.get_record_count() : 0};
   budget_.finish_iteration(busy_time);
   overload_.add_busy_time(busy_time);
   overload_.update_share(is_catching_up ? OverloadController::QueueDelays() : delays, now);

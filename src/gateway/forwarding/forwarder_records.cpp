@@ -8,7 +8,7 @@ namespace {
 
 // A batch has the earliest lease deadline of its packets. No packet joins it this close to its own.
 constexpr Duration lease_margin = 10ms;
-// The further upstream packets of a bundle take turns with those of other such bundles.
+// The further upstream packets of a bundle wait for its turns among the backlogs.
 constexpr uint32_t max_unsettled_count = 256;
 // No site sends upstream packets faster, and no gap lasts longer before it is skipped.
 constexpr Duration min_packet_interval = 1us;
@@ -64,6 +64,7 @@ void Forwarder::dispatch_record(GatewayTrunk& trunk, const trunk::Claim& claim) 
   if (has_earlier_message(shard) || !can_handle_message(shard, /*is_upstream=*/false)) {
     return defer_message(shard, trunk, trunk::OwnerRecords::encode_message(claim));
   }
+  finish_backlog(shard, trunk, claim.bundle_id);
   handle_claim(shard, trunk, claim);
 }
 
@@ -80,22 +81,24 @@ void Forwarder::dispatch_record(GatewayTrunk& trunk, const Record& record) {
   }
   if (bundle == nullptr) return;
   Shard& shard = get_shard(*bundle);
-  bool may_overtake = false;
-  // Such a packet follows no deferred one of its bundle, and may belong to a call.
-  if constexpr (is_upstream_packet<Record>)
-    may_overtake = record.sequence == bundle->expected_sequence &&
-                   record.packet.size() <= BundleQueue::max_call_packet_size && !bundle->backlog;
-  if ((has_earlier_message(shard) && !may_overtake) ||
-      (!bundle->backlog && !is_within_budget(shard, is_upstream_packet<Record>))) [[unlikely]] {
+  // A checkpoint does not depend on the packets before it.
+  const bool joins_backlog = bundle->backlog && !std::is_same_v<Record, trunk::Checkpoint>;
+  if (has_earlier_message(shard) || (!joins_backlog && !can_handle_message(shard, is_upstream_packet<Record>)))
+      [[unlikely]] {
     return defer_message(shard, trunk, trunk::OwnerRecords::encode_message(record));
   }
-  if (bundle->backlog || (is_upstream_packet<Record> && bundle->unsettled_count >= max_unsettled_count)) [[unlikely]] {
+  if (joins_backlog || (is_upstream_packet<Record> && needs_turn(*bundle))) [[unlikely]] {
     get_or_create_backlog(*bundle).add_record(record);
     return trim_backlog(*bundle);
   }
-  if constexpr (is_upstream_packet<Record>) --write_budget_;
+  if constexpr (is_upstream_packet<Record>) --direct_write_budget_;
   bundle->mark_changed();
   handle_record(*bundle, record);
+}
+
+bool Forwarder::needs_turn(const FencedBundle& bundle) const {
+  return direct_write_budget_ == 0 || bundle.unsettled_count >= max_unsettled_count ||
+         (has_write_backlog_ && now_ >= bundle.call_end_time);
 }
 
 FencedBundle* Forwarder::find_claimed_bundle(const GatewayTrunk& trunk, BundleId bundle_id, Epoch epoch) {
@@ -197,7 +200,7 @@ void Forwarder::end_term(FencedBundle& bundle) {
   if (bundle.counters.end_term()) bundle.mark_urgent();
   if (bundle.trunk == nullptr) return;
   downstream_.leave_trunk(bundle);
-  remove_backlog(bundle);
+  bundle.backlog.reset();
   if (bundle.trunk->down_packet_rate != 0) core_port_.set_owner_share(bundle.id, 0);
   set_packet_rate_limit(bundle, CorePort::max_bundle_packet_rate);
   std::exchange(bundle.trunk, nullptr)->bundles.erase(bundle.id);

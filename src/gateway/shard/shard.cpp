@@ -149,7 +149,7 @@ void Shard::request_lease() {
   // Without its requests, the witnesses report a holder that cannot serve as silent, and another gateway replaces it.
   if (holder != nullptr && !holder->is_unreachable() && !holder->is_outvoted()) held = {state_.id, served_tenure_};
   if (acquiring != nullptr && acquiring->is_committed()) held.tenure = acquiring->get_tenure();
-  context_.witnesses.set_held_shard(held, is_serving() ? state_.accounted_time : distant_past);
+  context_.witnesses.set_held_shard(held, is_serving() ? get_copied_time(state_) : distant_past);
 }
 
 void Shard::expire_routed_prefixes() {

@@ -66,8 +66,8 @@ TimePoint StandbyLink::poll_replication() {
   if (unanswered_heartbeat_count_ >= standby::max_unanswered_heartbeat_count) return next_heartbeat_time_;
   ++unanswered_heartbeat_count_;
   // The packets that are on a trunk are in no owner's copy, and only the older ones are in the replica.
-  const TimePoint accounted_time =
-      std::min(shard_.accounted_time, std::max(context_.forwarder.find_unhandled_time(), context_.now - max_copy_age));
+  const TimePoint accounted_time = std::min(
+      get_copied_time(shard_), std::max(context_.forwarder.find_unhandled_time(), context_.now - max_copy_age));
   writer_.append_record(
       standby::Heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()),
                          shard_.replicator.is_replica_complete(), !context_.is_draining && !context_.store.has_quorum(),

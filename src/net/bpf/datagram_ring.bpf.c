@@ -14,17 +14,32 @@
 #include "ring_capacity.bpf.h"
 
 __u32 drop_count = 0;
+// By key: its datagrams go to `urgent_ring` while `urgent_time` is lower. DatagramRing writes both.
+__u32 urgent_end_times[urgent_key_count] = {};
+__u32 urgent_time = 0;
 
 struct {
   __uint(type, BPF_MAP_TYPE_RINGBUF);
-} ring SEC(".maps");
+} ring SEC(".maps"), urgent_ring SEC(".maps");
+
+static __always_inline int is_urgent(struct __sk_buff* packet) {
+  // A whole word, because Linux 6.1 refuses a short write to the stack without CAP_PERFMON.
+  __be64 first_bytes = 0;
+  bpf_skb_load_bytes(packet, sizeof(struct udphdr), &first_bytes, sizeof first_bytes);
+  _Static_assert(urgent_key_offset + sizeof(__be32) == sizeof first_bytes, "the key must end the word");
+  __u64 key = bpf_be64_to_cpu(first_bytes);
+  barrier_var(key);
+  return urgent_time < urgent_end_times[key % urgent_key_count];
+}
 
 // On a UDP socket, after reassembly, the firewall and the checksum. The result of 0 frees the datagram.
 SEC("socket")
 int sb_receive_udp(struct __sk_buff* packet) {
   const __u64 size = packet->len - sizeof(struct udphdr);
   if (size == 0 || size > max_record_size) return 0;
-  struct datagram_record* record = reserve_packet_record(&ring, sizeof *record, packet, sizeof(struct udphdr), size);
+  void* const selected_ring = is_urgent(packet) ? (void*)&urgent_ring : (void*)&ring;
+  struct datagram_record* record =
+      reserve_packet_record(selected_ring, sizeof *record, packet, sizeof(struct udphdr), size);
   if (!record) {
     __sync_fetch_and_add(&drop_count, 1);
     return 0;

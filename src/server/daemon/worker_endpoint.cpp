@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "net/bpf/datagram_record.h"
+#include "wire/channel_header.h"
+
 namespace stackbond {
 namespace {
 
@@ -10,6 +13,10 @@ constexpr uint32_t ring_size = 8 << 20;
 // probe in vain, and one poll answers everything that a bundle has received. Only a flood reaches this budget, which
 // takes a few milliseconds.
 constexpr size_t max_datagrams_per_read = 2048;
+// On a thread that is short of CPU time, the calls and the tunnels must not wait for a whole budget.
+constexpr Duration max_normal_read_duration = 4ms;
+
+static_assert(urgent_key_offset == worker_selector_offset);
 
 }  // namespace
 
@@ -29,22 +36,38 @@ void WorkerEndpoint::attach_ring() {
   }
 }
 
-bool WorkerEndpoint::read_datagrams() {
+void WorkerEndpoint::add_readers(EventLoop& loop) {
+  loop.add_reader(ring_ ? ring_->get_descriptor() : socket_.get_descriptor(),
+                  [this] { return read_lane(Lane::normal); });
+  if (ring_) loop.add_reader(ring_->get_descriptor(Lane::urgent), [this] { return read_lane(Lane::urgent); });
+}
+
+void WorkerEndpoint::read_datagrams() {
+  read_lane(Lane::normal);
+  if (ring_) read_lane(Lane::urgent);
+}
+
+bool WorkerEndpoint::read_lane(Lane lane) {
   const TimePoint start_time = read_monotonic_clock();
-  const auto handle_batch = [this](std::span<const ReceivedDatagram> datagrams, TimePoint now) {
-    handle_batch_(datagrams, {empty_time_, now});
+  TimePoint& empty_time = empty_times_[static_cast<size_t>(lane)];
+  const auto handle_batch = [&](std::span<const ReceivedDatagram> datagrams, TimePoint now) {
+    handle_batch_(datagrams, {empty_time, now});
   };
-  const bool has_more = ring_ ? read_ring() : receiver_.receive_batches(socket_, max_datagrams_per_read, handle_batch);
-  if (!has_more) empty_time_ = start_time;
+  const bool has_more =
+      ring_ ? read_ring(lane, start_time) : receiver_.receive_batches(socket_, max_datagrams_per_read, handle_batch);
+  if (!has_more) empty_time = start_time;
   return has_more;
 }
 
-bool WorkerEndpoint::read_ring() {
+bool WorkerEndpoint::read_ring(Lane lane, TimePoint start_time) {
+  const TimePoint end_time = lane == Lane::urgent ? no_deadline : start_time + max_normal_read_duration;
   for (size_t count = 0; count < max_datagrams_per_read;) {
-    const std::span<const ReceivedDatagram> datagrams = ring_->read_batch();
+    const std::span<const ReceivedDatagram> datagrams = ring_->read_batch(lane);
+    const TimePoint now = read_monotonic_clock();
     count += datagrams.size();
-    handle_batch_(datagrams, {empty_time_, read_monotonic_clock()});
+    handle_batch_(datagrams, {empty_times_[static_cast<size_t>(lane)], now});
     if (!ring_->release_batch()) return false;
+    if (now >= end_time) break;
   }
   return true;
 }
@@ -52,6 +75,7 @@ bool WorkerEndpoint::read_ring() {
 void WorkerEndpoint::flush(TimePoint now) {
   if (drop_log_.start_interval(now))
     drop_log_.log_new_drops(get_local_address(), read_drop_count(), sender_.get_counters());
+  if (ring_) ring_->set_time(now);
   sender_.flush();
 }
 

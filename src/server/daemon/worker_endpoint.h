@@ -2,7 +2,9 @@
 
 #include <functional>
 
+#include "base/ids.h"
 #include "net/bpf/datagram_ring.h"
+#include "net/event_loop.h"
 #include "net/udp_drop_log.h"
 
 namespace stackbond {
@@ -28,22 +30,30 @@ class WorkerEndpoint {
   WorkerEndpoint(const WorkerEndpoint&) = delete;
   WorkerEndpoint& operator=(const WorkerEndpoint&) = delete;
 
-  // Receives through a DatagramRing from now on, if the process may load one. It changes get_descriptor().
+  // Receives through a DatagramRing from now on, if the process may load one.
   void attach_ring();
+  // Makes `loop` call the batch handler.
+  void add_readers(EventLoop& loop);
+  // With a ring, the bundle's datagrams pass those of the others until about `end_time`.
+  void prioritize_bundle(BundleId bundle_id, TimePoint end_time) {
+    if (ring_) ring_->set_urgent_key(to_underlying(bundle_id), end_time);
+  }
 
   [[nodiscard]] const SocketAddress& get_local_address() const { return socket_.get_local_address(); }
-  [[nodiscard]] int get_descriptor() const { return ring_ ? ring_->get_descriptor() : socket_.get_descriptor(); }
   [[nodiscard]] UdpSender& get_sender() { return sender_; }
   [[nodiscard]] uint32_t read_drop_count() const {
     return ring_ ? ring_->get_drop_count() : socket_.get_receive_drop_count();
   }
 
-  // Returns whether it has left datagrams unread.
-  bool read_datagrams();
+  void read_datagrams();
   void flush(TimePoint now);
 
  private:
-  bool read_ring();
+  using Lane = DatagramRing::Lane;
+
+  // These two return whether they have left datagrams unread.
+  bool read_lane(Lane lane);
+  bool read_ring(Lane lane, TimePoint start_time);
 
   UdpSocket socket_;
   UdpSender sender_;
@@ -51,8 +61,8 @@ class WorkerEndpoint {
   std::optional<DatagramRing> ring_;
   UdpReceiver& receiver_;
   BatchHandler handle_batch_;
-  // The start of the latest read that left nothing unread.
-  TimePoint empty_time_ = read_monotonic_clock();
+  // By lane: the start of the latest read that left nothing unread.
+  std::array<TimePoint, 2> empty_times_{read_monotonic_clock(), read_monotonic_clock()};
 };
 
 }  // namespace stackbond

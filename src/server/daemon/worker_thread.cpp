@@ -77,7 +77,11 @@ WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, 
                .channel_quota = channel_quota,
                .post_event = [this](WorkerEvent event) { events_.push(std::move(event)); },
                .get_event_backlog = [this] { return events_.get_backlog_size(); },
-               .read_tunnel_drop_count = [this] { return tunnel_endpoint_.read_drop_count(); }}) {
+               .read_tunnel_drop_count = [this] { return tunnel_endpoint_.read_drop_count(); },
+               .prioritize_bundle =
+                   [this](BundleId bundle_id, TimePoint end_time) {
+                     for (WorkerEndpoint& endpoint : site_endpoints_) endpoint.prioritize_bundle(bundle_id, end_time);
+                   }}) {
   for (UdpSocket& socket : sockets.site_sockets) {
     site_endpoints_.emplace_back(std::move(socket), UdpSenderOptions{.frame_socket = frame_socket_.get()}, receiver_,
                                  std::bind_front(&WorkerThread::handle_site_datagrams, this));
@@ -116,9 +120,8 @@ void WorkerThread::handle_tunnel_datagrams(std::span<const ReceivedDatagram> dat
 }
 
 void WorkerThread::add_descriptors() {
-  for (WorkerEndpoint& endpoint : site_endpoints_)
-    loop_.add_reader(endpoint.get_descriptor(), [&endpoint] { return endpoint.read_datagrams(); });
-  loop_.add_reader(tunnel_endpoint_.get_descriptor(), [this] { return tunnel_endpoint_.read_datagrams(); });
+  for (WorkerEndpoint& endpoint : site_endpoints_) endpoint.add_readers(loop_);
+  tunnel_endpoint_.add_readers(loop_);
   loop_.add_reader(commands_.get_descriptor(), [this] {
     return commands_.consume_messages(max_commands_per_iteration, [this](WorkerCommand command) {
       worker_.handle_command(std::move(command), read_monotonic_clock());
