@@ -7,6 +7,7 @@
 #include "base/config_file.h"
 #include "lab/checker/checker.h"
 #include "lab/checker/history_file.h"
+#include "lab/deployment/fault_effects.h"
 #include "lab/hosts/phase_report.h"
 #include "lab/hosts/site_recorder.h"
 #include "lab/run/observer.h"
@@ -92,6 +93,8 @@ class Merge {
     return observer_.content.at("host_counts").at(to_underlying(role));
   }
 
+  [[nodiscard]] size_t count_zones() const { return plan_.scenario.servers.zones.count; }
+
   [[nodiscard]] const HostRecord& get_only_record(HostId id) const {
     if (const size_t count = records_.count(id); count != 1) {
       throw std::runtime_error(fmt::format("expected one record of {}, found {}", id.get_name(), count));
@@ -110,7 +113,7 @@ class Merge {
     }
     for (Fault fault : load_faults(path, plan_.scenario)) {
       if (fault.is_site_fault() || fault.server_selector != ServerSelector::listed) {
-        throw std::runtime_error(fmt::format("{}: {} is not a fault of listed servers, a gateway or the ledger",
+        throw std::runtime_error(fmt::format("{}: {} is not a fault of listed servers, a gateway, a zone or the ledger",
                                              path.string(), get_name(fault.kind)));
       }
       fault.start += std::chrono::round<Duration>(std::chrono::duration<double>(shift_seconds));
@@ -118,7 +121,8 @@ class Merge {
         throw std::runtime_error(fmt::format("{}: {} starts at {:.3f} s, outside the run", path.string(),
                                              get_name(fault.kind), to_seconds(fault.start)));
       }
-      selections_.push_back({plan_.scenario.faults.size(), fault.server_indexes});
+      const std::vector<ServerCandidate> servers(count_hosts(HostRole::server));
+      selections_.push_back({plan_.scenario.faults.size(), select_fault_servers(fault, servers, count_zones())});
       plan_.scenario.faults.push_back(std::move(fault));
     }
   }
@@ -129,8 +133,13 @@ class Merge {
       const Fault& fault = plan_.scenario.faults[selection.fault_index];
       if (get_fault_interval(plan_.scenario, fault).end <= time) return false;
       if (id.role == HostRole::server) return std::ranges::count(selection.server_indexes, id.index) > 0;
-      if (id.role == HostRole::ledger) return fault.kind == FaultKind::ledger_stop;
-      return fault.is_gateway_fault() && fault.gateway_index == id.index;
+      if (id.role == HostRole::gateway)
+        return is_gateway_affected(fault, id.index,
+                                   {count_hosts(HostRole::server), count_hosts(id.role), count_zones()});
+      // A member in a zone of its own is the last one, and gets an index past the other zones.
+      const size_t member_count = std::max<size_t>(count_hosts(id.role) - (has_ledger_zone(count_zones()) ? 1 : 0), 1);
+      return fault.kind == FaultKind::ledger_stop ||
+             (fault.is_zone_fault() && get_zone_index(id.index, member_count, count_zones()) == fault.zone_index);
     });
   }
 
