@@ -349,13 +349,19 @@ uint64_t DownstreamCheck::count_hidden_packets(const LossExcuses& excuses) {
 
 LossBounds DownstreamCheck::compute_loss_bounds(const LossExcuses& excuses) {
   const uint64_t missing_count = matcher_.get_missing().list_packets().size();
-  const auto excused_count =
-      count_hidden_packets(excuses) +
-      static_cast<uint64_t>(std::ranges::count_if(matcher_.get_missing().list_packets(), [&](const auto& entry) {
-        return excuses.covers_packet(entry.second);
-      }));
-  return {matcher_.get_delivered_count(), compute_excess(skipped_count_, excused_count), missing_count,
-          missing_count - excused_count, missing_count};
+  std::vector<double> offer_seconds;
+  for (const auto& [id, packet] : matcher_.get_missing().list_packets()) {
+    if (!excuses.covers_packet(packet)) offer_seconds.push_back(to_seconds(packet.offer_time));
+  }
+  const uint64_t excused_count = count_hidden_packets(excuses) + missing_count - offer_seconds.size();
+  LossBounds bounds{matcher_.get_delivered_count(), compute_excess(skipped_count_, excused_count), missing_count,
+                    missing_count - excused_count, missing_count};
+  if (offer_seconds.empty()) return bounds;
+  bounds.details = fmt::format(", offered from {:.3f} to {:.3f} s", offer_seconds.front(), offer_seconds.back());
+  for (const Interval& outage : excuses.get_listed_outages())
+    bounds.details +=
+        fmt::format("; an outage covers {:.3f} to {:.3f} s", to_seconds(outage.begin), to_seconds(outage.end));
+  return bounds;
 }
 
 void check_counters(const CountersRead& counters, const LossBounds& bounds, CounterAllowance allowance,
@@ -383,10 +389,10 @@ void check_counters(const CountersRead& counters, const LossBounds& bounds, Coun
   if (uncounted == 0 && overcounted == 0) return;
   const std::string details = fmt::format(
       "{} counters have delivered={} lost={} (unconfirmed={}) dropped={} pending={}; the history has delivered={} "
-      "lost={}..{} missing={}..{}",
+      "lost={}..{} missing={}..{}{}",
       get_name(counters.direction), counters.delivered_count, counters.lost_count, counters.unconfirmed_count,
       dropped_count, counters.pending_count, bounds.delivered_count, bounds.min_lost_count, bounds.max_lost_count,
-      bounds.min_missing_count, bounds.max_missing_count);
+      bounds.min_missing_count, bounds.max_missing_count, bounds.details);
   context.report_violation(ViolationKind::uncounted_loss, uncounted, "{}", details);
   context.report_violation(ViolationKind::overcounted_loss, overcounted, "{}", details);
 }

@@ -19,6 +19,8 @@ struct LossBounds {
   // The same for the sum of the loss counter and the queue drops.
   uint64_t min_missing_count = 0;
   uint64_t max_missing_count = 0;
+  // For the message of a violation: when the packets of min_missing_count were offered.
+  std::string details;
 };
 
 // Matches the deliveries of one site and direction with its offers: payload, duplicates and order within each flow.

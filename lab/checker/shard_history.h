@@ -54,6 +54,7 @@ class LossExcuses {
       return entry.first == server && entry.second.overlaps(interval);
     });
   }
+  [[nodiscard]] std::span<const Interval> get_listed_outages() const { return listed_outages_; }
   // Returns the listed parts of `uncounted_intervals`.
   [[nodiscard]] std::span<const Interval> get_failover_intervals() const { return failover_intervals_; }
 
