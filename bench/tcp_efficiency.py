@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Measure Gbit per CPU-second for kernel TCP downloads over IPv6, and print a Markdown table.
 
-Needs root, iperf3 and at least 4 CPUs. 16 sites with real agents download from the core, whose kernel hands the
-gateways aggregates of segments, as GRO does. Receive packet steering moves the gateways' receive interrupts to a CPU of
-their own, where they count, and the core's and the sites' to the CPUs of the load, where they do not.
+Needs root, iperf3 and at least 4 CPUs. 16 sites with real agents download from a host behind the core. Its aggregates
+of segments reach the gateways whole, as those of GRO do. Receive packet steering moves their forwarding, with the
+gateways' receive interrupts, to a CPU of its own, where it counts. It moves that host's TCP to the CPUs of the load.
 """
 import argparse
 import json
@@ -19,6 +19,8 @@ from live_lab import IPERF_PORT, Channel, make_scenario, read_cpu_seconds, run_c
 
 SITE_COUNT = 16
 CHANNELS = [Channel(25, 12), Channel(25, 12), Channel(25, 35)]
+SOURCE_ADDRESS = "2001:db8:ffff:1::2"
+ROUTER_ADDRESS = "2001:db8:ffff:1::1"
 WARMUP_S = 6
 WINDOW_S = 10
 
@@ -33,10 +35,10 @@ class Sample:
     core_buffer_count: int
 
 
-def steer_interrupts(namespace: str, cpus: list[int]) -> None:
+def steer_interrupts(namespace: str, device: str, cpus: list[int]) -> None:
     mask = sum(1 << cpu for cpu in cpus)
     words = ",".join(f"{mask >> shift & 0xffffffff:x}" for shift in range(max(cpus) // 32 * 32, -1, -32))
-    script = f"echo {words} > /sys/class/net/eth0/queues/rx-0/rps_cpus"
+    script = f"echo {words} > /sys/class/net/{device}/queues/rx-0/rps_cpus"
     run_command("ip", "netns", "exec", namespace, "sh", "-c", script)
 
 
@@ -61,17 +63,29 @@ def read_sample(topology: Table, interrupt_cpu: int) -> Sample:
                   core["bytes"], core["packets"])
 
 
-def start_downloads(stack: ExitStack, topology: Table) -> None:
-    core = topology["core"]
+def add_source_host(stack: ExitStack, core_namespace: str) -> str:
+    """Returns its namespace. Both ends of its link have the name source0."""
+    namespace = f"{core_namespace}-source"
+    run_command("ip", "netns", "add", namespace)
+    stack.callback(run_command, "ip", "netns", "delete", namespace)
+    run_command(*f"ip -n {namespace} link add source0 type veth peer name source0 netns {core_namespace}".split())
+    for host, address in ((namespace, SOURCE_ADDRESS), (core_namespace, ROUTER_ADDRESS)):
+        run_command(*f"ip -n {host} address add {address}/64 dev source0 nodad".split())
+        run_command(*f"ip -n {host} link set source0 up".split())
+    run_command(*f"ip -n {namespace} route add default via {ROUTER_ADDRESS}".split())
+    return namespace
+
+
+def start_downloads(stack: ExitStack, topology: Table, source_namespace: str) -> None:
     ports = range(IPERF_PORT, IPERF_PORT + SITE_COUNT)
     for port in ports:
         stack.enter_context(run_in_background(
-            f"ip netns exec {core['namespace']} iperf3 --server --interval 0 --port {port}".split(), is_quiet=True))
-    while len(run_command("ss", "-N", core["namespace"], "-Hlnt").splitlines()) < SITE_COUNT:
+            f"ip netns exec {source_namespace} iperf3 --server --interval 0 --port {port}".split(), is_quiet=True))
+    while len(run_command("ss", "-N", source_namespace, "-Hlnt").splitlines()) < SITE_COUNT:
         time.sleep(0.1)
     for site, port in zip(topology["sites"], ports, strict=True):
         stack.enter_context(run_in_background(
-            f"ip netns exec {site['namespace']} iperf3 --client {core['ipv6_address']} --port {port} --reverse "
+            f"ip netns exec {site['namespace']} iperf3 --client {SOURCE_ADDRESS} --port {port} --reverse "
             "--congestion cubic --interval 0 --time 0".split(), is_quiet=True))
 
 
@@ -85,11 +99,10 @@ def measure_run(program_directory: Path, scenario_path: Path, seed: int, cpus: l
         topology = json.loads((lab.state_directory / "topology.json").read_text())
         for host in topology["servers"] + topology["gateways"]:
             run_command("taskset", "--all-tasks", "-pc", ",".join(map(str, daemon_cpus)), str(host["pid"]))
-        for gateway in topology["gateways"]:
-            steer_interrupts(gateway["namespace"], [interrupt_cpu])
-        for name in ("core", "router"):
-            steer_interrupts(topology[name]["namespace"], load_cpus)
-        start_downloads(stack, topology)
+        source_namespace = add_source_host(stack, lab.core_namespace)
+        steer_interrupts(lab.core_namespace, "source0", [interrupt_cpu])
+        steer_interrupts(source_namespace, "source0", load_cpus)
+        start_downloads(stack, topology, source_namespace)
         time.sleep(WARMUP_S)
         start_time, before = time.monotonic(), read_sample(topology, interrupt_cpu)
         time.sleep(WINDOW_S)
