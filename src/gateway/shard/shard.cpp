@@ -311,6 +311,7 @@ void Shard::update_diversion() {
 void Shard::divert_packet(BundleId bundle_id, ByteView packet, TimePoint arrival_time) {
   // A stopping gateway's accounts must stop changing.
   if (context_.is_stopping) return;
+  context_.has_shard_input = true;
   if (!is_serving()) state_.peer_forwarder.record_input();
   state_.peer_receiver.add_core_packet(bundle_id, packet, arrival_time);
 }
@@ -456,6 +457,7 @@ BlockProbing Shard::select_block_probing() const {
 
 void Shard::forward_probe(const ForeignProbe& probe) {
   if (is_serving()) return;
+  context_.has_shard_input = true;
   // The holder takes the probe for the proof that the packets beside it are counted.
   const bool knows_addresses =
       has_had_replica_ || (address_notices_ && address_notices_->is_loaded() && !address_notices_->has_stored_notice());

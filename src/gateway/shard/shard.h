@@ -67,6 +67,10 @@ class Shard {
 
   [[nodiscard]] std::string_view get_role_name() const;
   [[nodiscard]] bool is_serving() const { return has_role<HolderRole>(); }
+  // Returns whether the shard has no role and no packets here, so that only the ledger and the votes concern it.
+  [[nodiscard]] bool is_dormant() const {
+    return has_role<IdleRole>() && !state_.peer_forwarder.is_required() && state_.packets.empty();
+  }
   [[nodiscard]] bool is_named_standby() const { return state_.is_named_standby(); }
   [[nodiscard]] bool may_offer() const { return is_named_standby() || state_.offer_time != no_deadline; }
   // Returns whether the fence has the shard's current state or a replica of it.
