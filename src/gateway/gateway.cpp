@@ -159,7 +159,7 @@ class Gateway::Impl {
     context_.health.set_time(now);
   }
 
-  // Most shards of a large group are dormant at each gateway, and polling them takes a twentieth of a busy thread.
+  // Most shards of a large group are dormant at each gateway.
   TimePoint poll_shards() {
     const bool is_busy = std::exchange(core_packet_count_, 0) >= min_busy_packet_count;
     TimePoint deadline = no_deadline;

@@ -12,8 +12,8 @@ enum {
   max_core_slot_count = 1 << 22,
   max_core_reserved_count = 1 << 16,
   core_probe_port = 4707,
-  // The budget of a NAPI poll. Software interrupts wait during a batch.
-  max_batch_frame_count = 64,
+  // The buffers of a larger batch leave the L1 cache, and software interrupts wait for it.
+  max_batch_frame_count = 16,
   max_frame_packet_size = 1500,
   reserved_filter_bit_count = 4096,
 };
