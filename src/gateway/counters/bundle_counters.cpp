@@ -1,5 +1,7 @@
 #include "gateway/counters/bundle_counters.h"
 
+#include "base/prefetch.h"
+
 namespace stackbond {
 
 RowKey BundleCounters::count_passed_packet() {
@@ -82,6 +84,17 @@ const Account& BundleCounters::get_account() const {
   flush_counts();
   if (term_) account_.expire_passed_packets(writer_->generation, writer_->make_reader());
   return account_;
+}
+
+void BundleCounters::prefetch_sections() const {
+  for (const AccountSection& section : account_.get_sections()) prefetch_object(section);
+}
+
+void BundleCounters::prefetch_rows() const {
+  for (const AccountSection& section : account_.get_sections()) {
+    for (const TermRow& row : section.terms) prefetch_object(row);
+    for (const GatewayRow& row : section.gateways) prefetch_object(row);
+  }
 }
 
 std::optional<GatewayRow> BundleCounters::take_new_row() {

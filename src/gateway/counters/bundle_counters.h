@@ -67,6 +67,9 @@ class BundleCounters {
   void flush_counts() const;
 
   [[nodiscard]] const Account& get_account() const;
+  // These start to load what that function reads. The second needs the result of the first.
+  void prefetch_sections() const;
+  void prefetch_rows() const;
   // Returns the key and the `read_total` of this thread's latest row, once per row.
   std::optional<GatewayRow> take_new_row();
   [[nodiscard]] const HolderCounts& get_term_counts() const { return holder_; }

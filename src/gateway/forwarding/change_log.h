@@ -12,8 +12,8 @@
 
 namespace stackbond {
 
-// The bundles of a shard that have changed since one receiver last got them. `Bundle` has the members `id` and
-// `change_flags`, and a stable address.
+// The bundles of a shard that have changed since one receiver last got them. `Bundle` has the members `id`,
+// `change_flags` and `counters`, and a stable address.
 template <typename Bundle>
 class ChangeQueue {
  public:
@@ -54,7 +54,10 @@ class ChangeQueue {
     }
     urgent_bundles_.clear();
     for (; max_count > 0 && !queue_.empty() && queue_.front().due_tick <= last_tick; --max_count) {
-      if (queue_.size() > prefetch_distance) prefetch_object(*queue_[prefetch_distance].bundle);
+      // Each step needs the pointers that the previous one has loaded.
+      if (queue_.size() > 3) prefetch_object(*queue_[3].bundle);
+      if (queue_.size() > 2) queue_[2].bundle->counters.prefetch_sections();
+      if (queue_.size() > 1) queue_[1].bundle->counters.prefetch_rows();
       queue_.front().bundle->change_flags &= ~changed_flag_;
       handle_bundle(*queue_.front().bundle);
       queue_.pop_front();
@@ -67,8 +70,6 @@ class ChangeQueue {
   }
 
  private:
-  static constexpr size_t prefetch_distance = 3;
-
   struct Entry {
     Bundle* bundle = nullptr;
     uint64_t due_tick = 0;
