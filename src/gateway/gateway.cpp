@@ -16,9 +16,8 @@ constexpr size_t max_notices_per_poll = 256;
 constexpr Duration final_shutdown_duration = timing::commit_timeout;
 // A running thread reads a full core port within this time, even if that never becomes empty.
 constexpr Duration max_backlog_age = timing::stall_timeout / 2;
-// A thread that reads this many packets between two polls polls its dormant shards only at this interval.
-constexpr size_t min_busy_packet_count = 32;
-constexpr Duration dormant_poll_interval = timing::heartbeat_interval / 4;
+// Per poll. Polling a shard costs as much as a few packets, because those have evicted its state from the caches.
+constexpr uint64_t min_busy_packet_count = 32;
 
 }  // namespace
 
@@ -49,7 +48,6 @@ class Gateway::Impl {
 
   void handle_core_packets(std::span<const ByteView> packets, ByteView next_bytes) {
     if (!packets.empty()) context_.last_core_packet_time = no_deadline;
-    core_packet_count_ += packets.size();
     context_.forwarder.handle_core_packets(packets, next_bytes);
   }
 
@@ -103,13 +101,26 @@ class Gateway::Impl {
           trunk::encode_signal({trunk::SignalKind::padding, {}, trunk::Token{1}}));
     }
     context_.update_own_health();
+    const bool may_omit_polls = take_packet_count() >= min_busy_packet_count && !context_.is_draining &&
+                                directory_version_ == context_.directory.get_version();
     create_shards();
     context_.notice_budget = max_notices_per_poll;
     for (const ForeignProbe& probe : context_.path.take_foreign_probes()) {
       if (shards_.contains(probe.shard_id)) shards_.at(probe.shard_id).forward_probe(probe);
     }
-    const TimePoint deadline = std::min({acceptor_.poll(now), now + timing::heartbeat_interval, poll_shards(),
-                                         context_.witnesses.poll(), context_.forwarder.poll(now)});
+    TimePoint deadline = std::min(acceptor_.poll(now), now + timing::heartbeat_interval);
+    for (auto& [shard_id, shard] : shards_) {
+      if (may_omit_polls && now < shard.get_next_poll_time()) {
+        deadline = std::min(deadline, shard.get_next_poll_time());
+        continue;
+      }
+      deadline = std::min(deadline, shard.poll());
+      address_archive_.save_changes(shard_id);
+      const Shard::Announcement announcement = shard.get_announcement();
+      if (std::exchange(announcements_[shard_id], announcement) != announcement) has_route_change_ = true;
+      if (shard.take_prefix_change()) has_route_change_ = true;
+    }
+    deadline = std::min({deadline, context_.witnesses.poll(), context_.forwarder.poll(now)});
     load_meter_.record_poll(now, deadline);
     context_.load = load_meter_.get_load();
     if (context_.forwarder.is_limiting()) context_.load.is_overloaded = true;
@@ -159,37 +170,11 @@ class Gateway::Impl {
     context_.health.set_time(now);
   }
 
-  // Most shards of a large group are dormant at each gateway.
-  TimePoint poll_shards() {
-    const bool is_busy = std::exchange(core_packet_count_, 0) >= min_busy_packet_count;
-    TimePoint deadline = no_deadline;
-    if (!std::exchange(context_.has_shard_input, false) && is_busy && !context_.is_draining &&
-        context_.now < std::min(full_poll_time_, dormant_deadline_)) {
-      for (const auto& [shard_id, shard] : active_shards_) deadline = std::min(deadline, poll_shard(shard_id, *shard));
-      return std::min(deadline, dormant_deadline_);
-    }
-    full_poll_time_ = context_.now + dormant_poll_interval;
-    dormant_deadline_ = no_deadline;
-    active_shards_.clear();
-    for (auto& [shard_id, shard] : shards_) {
-      const TimePoint shard_deadline = poll_shard(shard_id, shard);
-      deadline = std::min(deadline, shard_deadline);
-      if (shard.is_dormant()) {
-        dormant_deadline_ = std::min(dormant_deadline_, shard_deadline);
-      } else {
-        active_shards_.emplace_back(shard_id, &shard);
-      }
-    }
-    return deadline;
-  }
-
-  TimePoint poll_shard(ShardId shard_id, Shard& shard) {
-    const TimePoint deadline = shard.poll();
-    address_archive_.save_changes(shard_id);
-    const Shard::Announcement announcement = shard.get_announcement();
-    if (std::exchange(announcements_[shard_id], announcement) != announcement) has_route_change_ = true;
-    if (shard.take_prefix_change()) has_route_change_ = true;
-    return deadline;
+  // Returns the packets of both directions since the previous call.
+  uint64_t take_packet_count() {
+    const uint64_t count =
+        context_.counters[GatewayCounter::downstream_packets] + context_.counters[GatewayCounter::upstream_packets];
+    return count - std::exchange(packet_count_, count);
   }
 
   // The caller reads the core port between any two polls.
@@ -217,7 +202,6 @@ class Gateway::Impl {
     if (!directory.is_loaded() || std::exchange(directory_version_, directory.get_version()) == directory.get_version())
       return;
     has_route_change_ = true;
-    full_poll_time_ = distant_past;
     address_archive_.check_ledger();
     for (const auto& [shard_id, placement] : directory.get_shards()) {
       if (get_thread_index(shard_id, options_.thread_count) != options_.thread_index) continue;
@@ -352,20 +336,15 @@ class Gateway::Impl {
                                  options_.thread_index};
   // The shards of this thread. None is ever removed.
   std::map<ShardId, Shard> shards_;
-  // Those that were not dormant at the latest poll of all, and when that must be repeated.
-  std::vector<std::pair<ShardId, Shard*>> active_shards_;
-  TimePoint full_poll_time_ = distant_past;
-  TimePoint dormant_deadline_ = no_deadline;
-  // Since the latest poll.
-  size_t core_packet_count_ = 0;
   uint64_t directory_version_ = 0;
+  uint64_t packet_count_ = 0;
   TimePoint poll_time_ = distant_past;
   // The accepted connections of standbys and forwarders, and of clients that capture packets.
   absl::flat_hash_map<StreamId, Shard*> standby_streams_;
   std::set<StreamId> capture_streams_;
   // Only the first thread has any.
   FencedRecords fenced_records_;
-  absl::flat_hash_map<ShardId, Shard::Announcement> announcements_;
+  std::map<ShardId, Shard::Announcement> announcements_;
   bool has_route_change_ = false;
   Duration shutdown_timeout_{};
   TimePoint shutdown_deadline_ = no_deadline;

@@ -87,6 +87,7 @@ void HolderLink::abort_handover() {
 }
 
 void HolderLink::set_phase(Phase phase) {
+  shard_.request_poll();
   phase_ = phase;
   phase_time_ = shard_.context.now;
 }

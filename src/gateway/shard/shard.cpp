@@ -27,6 +27,8 @@ constexpr Duration standby_route_overlap = timing::stall_timeout;
 constexpr Duration prefix_retention_time = timing::resume_limit;
 // A packet that waits longer for the holder's answer or for a takeover to begin is dropped and counted.
 constexpr Duration max_forwarding_wait = timing::stall_timeout;
+// How late a steady shard of a busy thread may notice a vote, a notice or a change of the thread's health.
+constexpr Duration steady_poll_interval = standby::heartbeat_interval / 4;
 
 }  // namespace
 
@@ -58,8 +60,20 @@ TimePoint Shard::poll() {
   update_diversion();
   update_probes();
   const TimePoint report_time = state_.position_reporter.send_positions(state_.record);
-  if (has_unread_notices || has_unread_addresses) return context_.now + 1us;
-  return std::min({*deadline, receiver_time, forwarder_time, report_time});
+  const TimePoint unread_time = has_unread_notices || has_unread_addresses ? context_.now + 1us : no_deadline;
+  const TimePoint time = std::min({*deadline, receiver_time, forwarder_time, report_time, unread_time});
+  state_.next_poll_time = is_steady() ? std::min(time, context_.now + steady_poll_interval) : distant_past;
+  return time;
+}
+
+bool Shard::is_steady() const {
+  if (context_.is_draining || context_.witnesses.has_silence_report() || state_.record.is_committing() ||
+      state_.peer_forwarder.is_required() || !state_.packets.empty())
+    return false;
+  const auto* holder = std::get_if<HolderRole>(&role_);
+  if (holder == nullptr) return has_role<IdleRole>() || has_role<StandbyRole>();
+  return !is_diverting_ && !holder->is_suspending() &&
+         holder->get_lease_deadline() > context_.now + standby::heartbeat_interval;
 }
 
 TimePoint Shard::forward_to_holder() {
@@ -311,7 +325,7 @@ void Shard::update_diversion() {
 void Shard::divert_packet(BundleId bundle_id, ByteView packet, TimePoint arrival_time) {
   // A stopping gateway's accounts must stop changing.
   if (context_.is_stopping) return;
-  context_.has_shard_input = true;
+  state_.request_poll();
   if (!is_serving()) state_.peer_forwarder.record_input();
   state_.peer_receiver.add_core_packet(bundle_id, packet, arrival_time);
 }
@@ -323,6 +337,7 @@ bool Shard::prepare_claim(const trunk::Claim& claim) {
 }
 
 void Shard::handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer) {
+  state_.request_poll();
   if (auto* holder = std::get_if<HolderRole>(&role_)) return holder->handle_offer(stream_id, stream, offer);
   if (auto* acquiring = std::get_if<AcquiringRole>(&role_)) acquiring->handle_offer(offer);
   // Without the ledger this gateway cannot begin to serve, and its silence lets the sender take the shard over.
@@ -353,6 +368,7 @@ bool Shard::handle_forwarding_start(StreamId stream_id, SecureStream& stream, co
   const auto* acquiring = std::get_if<AcquiringRole>(&role_);
   const bool is_acquiring = acquiring != nullptr && acquiring->get_tenure() == start.tenure && !acquiring->is_aborted();
   if (context_.is_stopping || !(is_acquiring || (is_serving() && served_tenure_ == start.tenure))) return false;
+  state_.request_poll();
   state_.peer_receiver.add_connection(stream_id, stream, start);
   update_diversion();
   return true;
@@ -366,6 +382,7 @@ bool Shard::handle_gateway_message(StreamId stream_id, SecureStream& stream, Byt
 }
 
 void Shard::handle_stream_closed(StreamId stream_id) {
+  state_.request_poll();
   if (StandbyLink* const link = find_standby_link(stream_id)) link->handle_stream_closed();
   state_.peer_receiver.handle_stream_closed(stream_id);
 }
@@ -457,7 +474,7 @@ BlockProbing Shard::select_block_probing() const {
 
 void Shard::forward_probe(const ForeignProbe& probe) {
   if (is_serving()) return;
-  context_.has_shard_input = true;
+  state_.request_poll();
   // The holder takes the probe for the proof that the packets beside it are counted.
   const bool knows_addresses =
       has_had_replica_ || (address_notices_ && address_notices_->is_loaded() && !address_notices_->has_stored_notice());

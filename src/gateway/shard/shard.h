@@ -64,13 +64,11 @@ class Shard {
   // Returns false if the claim must be refused whatever its epoch.
   bool prepare_claim(const trunk::Claim& claim);
   TimePoint poll();
+  // A busy thread may omit the polls before this time, unless the directory has changed.
+  [[nodiscard]] TimePoint get_next_poll_time() const { return state_.next_poll_time; }
 
   [[nodiscard]] std::string_view get_role_name() const;
   [[nodiscard]] bool is_serving() const { return has_role<HolderRole>(); }
-  // Returns whether the shard has no role and no packets here, so that only the ledger and the votes concern it.
-  [[nodiscard]] bool is_dormant() const {
-    return has_role<IdleRole>() && !state_.peer_forwarder.is_required() && state_.packets.empty();
-  }
   [[nodiscard]] bool is_named_standby() const { return state_.is_named_standby(); }
   [[nodiscard]] bool may_offer() const { return is_named_standby() || state_.offer_time != no_deadline; }
   // Returns whether the fence has the shard's current state or a replica of it.
@@ -141,6 +139,8 @@ class Shard {
   std::nullopt_t become_idle(bool keeps_packets = false);
   std::nullopt_t resume_tenure();
   std::nullopt_t finish_handover();
+  // Returns whether no change of the role and no packet waits for a poll.
+  [[nodiscard]] bool is_steady() const;
   TimePoint forward_to_holder();
   // Returns whether notices are left.
   bool follow_addresses();

@@ -49,8 +49,6 @@ struct ShardContext {
   bool is_stopping = false;
   // The first poll after the latest packet from the core, or no_deadline until that poll.
   TimePoint last_core_packet_time = distant_past;
-  // A shard has got a diverted packet or another gateway's probe since the latest poll.
-  bool has_shard_input = false;
   // The age of the oldest downstream packet that the thread has not read.
   Duration core_lag{};
   // The thread has read every downstream packet that reached its core port before this time.

@@ -66,6 +66,7 @@ struct ShardState {
     return {context.directory.get_witness_ids(), context.directory.get_member_witness_ids(),
             context.witnesses.get_responsive_ids(), context.directory.get_gateway_count()};
   }
+  void request_poll() { next_poll_time = distant_past; }
   void start_reading_notices() {
     if (!notices) notices = std::make_unique<NoticeReader>(context.store, id, placement.blocks);
   }
@@ -73,6 +74,8 @@ struct ShardState {
   ShardContext& context;
   ShardId id{};
   const ShardDirectory::Entry& placement;
+  // See Shard::get_next_poll_time().
+  TimePoint next_poll_time = distant_past;
   Replicator& replicator = context.forwarder.get_replicator(id);
   ShardRecordCopy record{context.store, id};
   TenureConfirmation confirmation{context, id, record};
