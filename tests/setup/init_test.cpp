@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "ctl/setup/group_files.h"
+#include "ctl/setup/thread_counts.h"
 #include "gateway/daemon/gateway_config.h"
 #include "net/files.h"
 #include "server/daemon/server_config.h"
@@ -56,6 +57,28 @@ TEST_F(InitTest, WritesPrivateFilesThatEveryProgramAccepts) {
   for (const auto& entry : std::filesystem::recursive_directory_iterator(directory_.get_path())) {
     EXPECT_EQ(entry.status().permissions() & ~std::filesystem::perms::owner_all, std::filesystem::perms::none) << entry;
   }
+}
+
+TEST_F(InitTest, ChoosesTheThreadCountsForThePeakWithOneHostMissing) {
+  const auto read_counts = [this](const std::string& keys) {
+    run_init("version = 1", "version = 1\n" + keys);
+    return std::pair<uint32_t, uint32_t>(
+        read_server("core-1").options.worker_count,
+        read_gateway_config(ConfigFile(directory_ / "hosts/core-1/gateway.toml")).options.thread_count);
+  };
+  EXPECT_THAT(read_counts("peak_gbps = 0.5"), testing::Pair(1, 1));
+  EXPECT_THAT(read_counts("peak_gbps = 19"), testing::Pair(7, 4));
+  EXPECT_THAT(read_counts("peak_gbps = 19\nserver_settings = 'workers = 3'\ngateway_settings = '# threads = 9'"),
+              testing::Pair(3, 4));
+  EXPECT_THAT([&] { read_counts("peak_gbps = 300"); }, ThrowsMessage<ConfigError>(HasSubstr("needs workers = 100")));
+}
+
+TEST_F(InitTest, SizesALargeGroupWithoutAPeakLikeThePublishedOne) {
+  GroupPlan plan;
+  EXPECT_EQ(format_worker_count(plan) + format_gateway_thread_count(plan), "");
+  plan.hosts.insert(plan.hosts.end(), 24, {.is_server = true});
+  plan.hosts.insert(plan.hosts.end(), 6, {.is_gateway = true});
+  EXPECT_EQ(format_worker_count(plan) + format_gateway_thread_count(plan), "workers = 2\nthreads = 4\n");
 }
 
 TEST_F(InitTest, WritesTheRadiusFilesOfTheNamedHosts) {

@@ -13,6 +13,7 @@
 #include "ctl/setup/certificates.h"
 #include "ctl/setup/group_ports.h"
 #include "ctl/setup/routing_files.h"
+#include "ctl/setup/thread_counts.h"
 #include "ledger/shard_layout.h"
 #include "net/files.h"
 
@@ -103,7 +104,8 @@ tunnel_address = "{}"
                      format_address(host, control_port), format_address(host, tunnel_port),
                      format_announcement(plan, "sbserver0") +
                          format_optional_prefixes("restricted_prefixes", plan.restricted_prefixes),
-                     plan.server_settings, format_monitoring_table(host, server_monitoring_port));
+                     format_worker_count(plan) + plan.server_settings,
+                     format_monitoring_table(host, server_monitoring_port));
 }
 
 std::string format_ipv6_links(const HostPlan& host) {
@@ -139,7 +141,8 @@ std::string format_max_subscribers(const GroupPlan& plan) {
 }
 
 std::string format_gateway_config(const GroupPlan& plan, const HostPlan& host) {
-  return fmt::format(R"(id = {}
+  return fmt::format(
+      R"(id = {}
 name = "{}{}"
 host = "{}"
 group_key_file = "group.key"
@@ -148,11 +151,10 @@ trunk_address = "{}"
 [core_port]
 {}
 {})",
-                     host.id, host.name, host.is_server ? "-gateway" : "", host.name, format_address(host, trunk_port),
-                     format_optional_prefixes("private_prefixes", plan.private_prefixes),
-                     format_announcement(plan, "sbgateway0"), format_max_subscribers(plan), plan.gateway_settings,
-                     format_core_port(plan, host) + format_ipv6_links(host),
-                     format_monitoring_table(host, gateway_monitoring_port));
+      host.id, host.name, host.is_server ? "-gateway" : "", host.name, format_address(host, trunk_port),
+      format_optional_prefixes("private_prefixes", plan.private_prefixes), format_announcement(plan, "sbgateway0"),
+      format_max_subscribers(plan), format_gateway_thread_count(plan) + plan.gateway_settings,
+      format_core_port(plan, host) + format_ipv6_links(host), format_monitoring_table(host, gateway_monitoring_port));
 }
 
 // The device and its routes end with the gateway. The blackhole routes then keep packets from returning to the router.

@@ -308,6 +308,7 @@ GroupPlan read_group_plan(const ConfigFile& file) {
       value->throw_error("Geneve needs bgp with one router_address, because a gateway has one tunnel");
     plan.geneve_device = read_interface_name(*value);
   }
+  if (const auto value = root.find("peak_gbps")) plan.peak_gbps = value->to_number(0.001, 100'000);
   if (const auto value = root.find("server_settings")) plan.server_settings = value->to_string();
   if (const auto value = root.find("gateway_settings")) plan.gateway_settings = value->to_string();
   const ConfigValue hosts = root.get("hosts");

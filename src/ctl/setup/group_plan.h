@@ -91,6 +91,8 @@ struct GroupPlan {
   std::optional<std::string> geneve_device;
   std::optional<radius::GroupOptions> radius;
   std::vector<HostPlan> hosts;
+  // The traffic of both directions that the thread counts are chosen for.
+  std::optional<double> peak_gbps;
   // TOML text that is copied into each server's or gateway's file.
   std::string server_settings;
   std::string gateway_settings;
