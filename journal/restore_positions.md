@@ -29,7 +29,7 @@ In every other case the packets are skipped as before.
 
 A holder that finds the restored ledger only after another gateway has taken its shard stores its positions too late. That gateway therefore asks the holder of
 `restored_tenure` for its `PositionReport` once the old lease has ended, and its owners wait up to 450 ms. `late_holder_loses_packets_in_restore.py` lost 29 packets in each of
-two runs without the request, and none in four with it (real processes). Giving that holder the successor's record instead would have mixed the counter rows of two generations. A holder
+two runs without the request, and none in three of four with it (real processes). Giving that holder the successor's record instead would have mixed the counter rows of two generations. A holder
 that exits between the successor's read of the accounts and its request still loses the packets in flight, as if it had crashed.
 
 The survey also took the holder of a shard from whichever gateway answered last. It now takes the one with the higher takeover number.
