@@ -28,9 +28,12 @@ A position that is too low writes packets twice, so no tenure may have served si
 In every other case the packets are skipped as before.
 
 A holder that finds the restored ledger only after another gateway has taken its shard stores its positions too late. That gateway therefore asks the holder of
-`restored_tenure` for its `PositionReport` once the old lease has ended, and its owners wait up to 450 ms. `late_holder_loses_packets_in_restore.py` lost 29 packets in each of
-two runs without the request, and none in three of four with it (real processes). Giving that holder the successor's record instead would have mixed the counter rows of two generations. A holder
-that exits between the successor's read of the accounts and its request still loses the packets in flight, as if it had crashed.
+`restored_tenure` for its `PositionReport` once the old lease has ended, and its owners wait up to 450 ms. Giving that holder the successor's record instead would have mixed
+the counter rows of two generations.
+
+`late_holder_loses_packets_in_restore.py` lost 29 packets in each of two runs without the request (real processes, a busy machine). With it, one run of eight still
+lost 38: the holder had stopped its threads, and the successor committed before the positions were stored. The threads now run on during that write, and for 1 s after
+one that finds a successor. With a temporary delay of 6 s before the write, two runs then lost nothing. No test hits that interval on purpose.
 
 The survey also took the holder of a shard from whichever gateway answered last. It now takes the one with the higher takeover number.
 

@@ -124,7 +124,8 @@ class Gateway {
   // Ends the owners' terms in the served shards, and accepts no new ones there. An owner's last checkpoint still
   // counts.
   void end_terms(TimePoint now);
-  // Closes the shards of which this thread has the state or a replica, and returns their accounts. No poll may follow.
+  // Closes the shards of which this thread has the state or a replica, and returns their accounts.
+  // end_terms() must precede each later poll.
   FinalAccounts export_accounts();
   // Returns this gateway's role in the shard, such as "holder".
   [[nodiscard]] std::string_view get_role_name(ShardId shard_id) const;

@@ -41,6 +41,7 @@ void FinalAccountWriter::write_chunk(FinalAccounts::iterator chunk, const KeyVal
         shard.holder_id() == to_underlying(gateway_id_)) {
       return write_chunk(chunk, result.current[0], result.current[1]);
     }
+    if (!result.is_applied && chunk->second.final_tenure() != 0) has_successor_ = true;
     pending_chunks_.erase(chunk);
   };
   store_.commit_transaction({{{stored_chunk.key, stored_chunk.revision}, {stored_shard.key, stored_shard.revision}},

@@ -28,6 +28,8 @@ class FinalAccountWriter {
   FinalAccountWriter& operator=(const FinalAccountWriter&) = delete;
 
   [[nodiscard]] bool is_finished() const { return pending_chunks_.empty(); }
+  // Returns whether positions were not stored, because another gateway has taken their shard.
+  [[nodiscard]] bool has_successor() const { return has_successor_; }
 
  private:
   void write_chunk(FinalAccounts::iterator chunk, const KeyValue& stored_chunk, const KeyValue& stored_shard);
@@ -35,6 +37,7 @@ class FinalAccountWriter {
   Store& store_;
   GatewayId gateway_id_;
   FinalAccounts pending_chunks_;
+  bool has_successor_ = false;
 };
 
 }  // namespace stackbond

@@ -81,7 +81,7 @@ class GatewayDaemon {
     }
     if (restart_time == no_deadline) return std::nullopt;
     FinalAccounts accounts;
-    for (const ThreadSlot& slot : threads_) accounts.merge(slot.thread->stop_and_export_accounts());
+    for (const ThreadSlot& slot : threads_) accounts.merge(slot.thread->export_accounts());
     return accounts;
   }
 
@@ -179,6 +179,8 @@ void store_final_accounts(const GatewayConfig& config, FinalAccounts accounts) {
   FinalAccountWriter writer(store, config.options.gateway_id, std::move(accounts));
   if (!store.run_until(std::bind_front(&FinalAccountWriter::is_finished, &writer), final_write_timeout))
     spdlog::error("cannot store the final accounts in the restored ledger: error={}", store.get_last_error());
+  // The threads still answer the successor's PositionRequest.
+  if (writer.has_successor()) std::this_thread::sleep_for(timing::stall_timeout);
 }
 
 }  // namespace

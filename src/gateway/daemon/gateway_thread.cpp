@@ -60,11 +60,13 @@ void GatewayThread::start() {
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
 }
 
-FinalAccounts GatewayThread::stop_and_export_accounts() {
+FinalAccounts GatewayThread::export_accounts() {
   thread_.request_stop();
   notifier_.notify();
   thread_.join();
-  return gateway_.export_accounts();
+  FinalAccounts accounts = gateway_.export_accounts();
+  start();
+  return accounts;
 }
 
 void GatewayThread::start_shutdown(Duration timeout) {

@@ -43,8 +43,8 @@ class GatewayThread {
   [[nodiscard]] bool is_cluster_replaced() const { return is_cluster_replaced_; }
   // From its next poll on, the thread calls Gateway::end_terms().
   void end_terms() { should_end_terms_ = true; }
-  // Ends the thread, and returns Gateway::export_accounts().
-  FinalAccounts stop_and_export_accounts();
+  // Requires end_terms(). Pauses the thread, and returns Gateway::export_accounts().
+  FinalAccounts export_accounts();
   // Returns whether the thread has polled since the previous call.
   bool take_progress() { return has_progress_.exchange(false); }
   // Returns the routes if they have changed since the previous call. Rethrows an exception that has ended the thread.
