@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Measure Gbit per CPU-second for kernel TCP downloads over IPv6, and print a Markdown table.
 
-Needs root, iperf3 and at least 4 CPUs. 16 sites with real agents download from a host behind the core. Its aggregates
-of segments reach the gateways whole, as those of GRO do. Receive packet steering moves their forwarding, with the
-gateways' receive interrupts, to a CPU of its own, where it counts. It moves that host's TCP to the CPUs of the load.
+Needs root, iperf3 and ethtool. 16 sites with real agents download from a host behind the core. A NAPI thread receives
+its segments as a network card would, with GRO, and passes the aggregates to the gateways. That thread's time counts as
+their receive interrupts. Another one runs that host's TCP, which would otherwise run in the gateways' writes.
 """
 import argparse
 import json
@@ -35,32 +35,32 @@ class Sample:
     core_buffer_count: int
 
 
-def steer_interrupts(namespace: str, device: str, cpus: list[int]) -> None:
-    mask = sum(1 << cpu for cpu in cpus)
-    words = ",".join(f"{mask >> shift & 0xffffffff:x}" for shift in range(max(cpus) // 32 * 32, -1, -32))
-    script = f"echo {words} > /sys/class/net/{device}/queues/rx-0/rps_cpus"
-    run_command("ip", "netns", "exec", namespace, "sh", "-c", script)
-
-
 def read_statistics(namespace: str, device: str) -> Table:
     statistics: Table = json.loads(run_command("ip", "-n", namespace, "-j", "-s", "link", "show", device))[0]["stats64"]
     return statistics
 
 
-def read_interrupt_seconds(cpu: int) -> float:
-    """Returns the time that is not idle, stolen or a task's. An idle CPU has no ticks that would sample interrupts."""
-    fields = next(line.split() for line in Path("/proc/stat").read_text().splitlines() if line.startswith(f"cpu{cpu} "))
-    user, nice, system, idle, iowait, _, _, steal = map(int, fields[1:9])
-    return time.monotonic() - (user + nice + system + idle + iowait + steal) / os.sysconf("SC_CLK_TCK")
-
-
-def read_sample(topology: Table, interrupt_cpu: int) -> Sample:
+def read_sample(topology: Table, napi_thread_id: int) -> Sample:
     core = read_statistics(topology["core"]["namespace"], "eth0")["tx"]
     return Sample(sum(read_cpu_seconds(host["pid"]) for host in topology["servers"]),
                   sum(read_cpu_seconds(host["pid"]) for host in topology["gateways"]),
-                  read_interrupt_seconds(interrupt_cpu),
+                  read_cpu_seconds(napi_thread_id),
                   sum(read_statistics(site["namespace"], "bond0")["rx"]["bytes"] for site in topology["sites"]),
                   core["bytes"], core["packets"])
+
+
+def list_napi_threads() -> set[int]:
+    return set(map(int, run_command("pgrep", "^napi/source0", accepted_status=1).split()))
+
+
+def start_napi_thread(namespace: str) -> int:
+    """Returns the identifier of the thread that receives on source0."""
+    previous_ids = list_napi_threads()
+    run_command("ip", "netns", "exec", namespace, "sh", "-ec",
+                "ethtool -K source0 tso off gro on; echo 1 > /sys/class/net/source0/threaded")
+    thread_id, = list_napi_threads() - previous_ids
+    os.sched_setaffinity(thread_id, os.sched_getaffinity(0))
+    return thread_id
 
 
 def add_source_host(stack: ExitStack, core_namespace: str) -> str:
@@ -68,7 +68,8 @@ def add_source_host(stack: ExitStack, core_namespace: str) -> str:
     namespace = f"{core_namespace}-source"
     run_command("ip", "netns", "add", namespace)
     stack.callback(run_command, "ip", "netns", "delete", namespace)
-    run_command(*f"ip -n {namespace} link add source0 type veth peer name source0 netns {core_namespace}".split())
+    run_command(*f"ip -n {namespace} link add source0 numrxqueues 1 numtxqueues 1 type veth peer name source0 "
+                 f"numrxqueues 1 numtxqueues 1 netns {core_namespace}".split())
     for host, address in ((namespace, SOURCE_ADDRESS), (core_namespace, ROUTER_ADDRESS)):
         run_command(*f"ip -n {host} address add {address}/64 dev source0 nodad".split())
         run_command(*f"ip -n {host} link set source0 up".split())
@@ -89,24 +90,18 @@ def start_downloads(stack: ExitStack, topology: Table, source_namespace: str) ->
             "--congestion cubic --interval 0 --time 0".split(), is_quiet=True))
 
 
-def measure_run(program_directory: Path, scenario_path: Path, seed: int, cpus: list[int]) -> tuple[float, list[str]]:
+def measure_run(program_directory: Path, scenario_path: Path, seed: int) -> tuple[float, list[str]]:
     """Returns the efficiency, and the columns before it."""
-    interrupt_cpu, *other_cpus = cpus
-    daemon_count = max(1, len(other_cpus) // 4)
-    daemon_cpus, load_cpus = other_cpus[:daemon_count], other_cpus[daemon_count:]
-    os.sched_setaffinity(0, load_cpus)
     with start_lab(program_directory / "stackbond-lab", scenario_path, seed) as lab, ExitStack() as stack:
         topology = json.loads((lab.state_directory / "topology.json").read_text())
-        for host in topology["servers"] + topology["gateways"]:
-            run_command("taskset", "--all-tasks", "-pc", ",".join(map(str, daemon_cpus)), str(host["pid"]))
         source_namespace = add_source_host(stack, lab.core_namespace)
-        steer_interrupts(lab.core_namespace, "source0", [interrupt_cpu])
-        steer_interrupts(source_namespace, "source0", load_cpus)
+        start_napi_thread(source_namespace)
+        napi_thread_id = start_napi_thread(lab.core_namespace)
         start_downloads(stack, topology, source_namespace)
         time.sleep(WARMUP_S)
-        start_time, before = time.monotonic(), read_sample(topology, interrupt_cpu)
+        start_time, before = time.monotonic(), read_sample(topology, napi_thread_id)
         time.sleep(WINDOW_S)
-        duration_s, after = time.monotonic() - start_time, read_sample(topology, interrupt_cpu)
+        duration_s, after = time.monotonic() - start_time, read_sample(topology, napi_thread_id)
     seconds = [after.server_seconds - before.server_seconds, after.gateway_seconds - before.gateway_seconds,
                after.interrupt_seconds - before.interrupt_seconds]
     gigabits = (after.delivered_bytes - before.delivered_bytes) * 8e-9
@@ -119,9 +114,6 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_run_arguments(parser)
     options = parser.parse_args()
-    cpus = sorted(os.sched_getaffinity(0))
-    if len(cpus) < 4:
-        parser.error(f"this process may use {len(cpus)} CPUs, and needs at least 4")
     print_header("Seed", "Programs", "Gbit/s", "Bytes per buffer of the core", "CPUs: servers, gateways, interrupts",
                  "Gbit per CPU-second", "Gain")
     with tempfile.NamedTemporaryFile(suffix=".toml") as file:
@@ -129,7 +121,7 @@ def main() -> None:
         for seed in options.seeds:
             efficiencies = []
             for directory in options.programs:
-                efficiency, columns = measure_run(directory, Path(file.name), seed, cpus)
+                efficiency, columns = measure_run(directory, Path(file.name), seed)
                 efficiencies.append(efficiency)
                 print_row(seed, directory, *columns, f"{efficiency:.3f}", f"{efficiency / efficiencies[0]:.2f}")
 
