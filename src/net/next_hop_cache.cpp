@@ -9,6 +9,8 @@ namespace stackbond {
 namespace {
 
 constexpr size_t slot_count = size_t{1} << 15;
+// With one slot for each hash, the flows that share it would evict each other for ever.
+constexpr size_t set_size = 4;
 constexpr uint64_t state_mask = 0xffff;
 // A lookup costs as much as the cache saves on about four datagrams. Lower states count the uses of a flow.
 constexpr uint64_t lookup_state = 3;
@@ -84,9 +86,21 @@ void NextHopCache::prefetch_entry(const DatagramPath& path) const {
   prefetch_line(&slots_[hash_path(path) % slot_count]);
 }
 
+// An unknown flow replaces one that has no lookup yet, or else any of its set.
+uint64_t& NextHopCache::find_slot(uint64_t hash) {
+  const size_t first_index = hash % slot_count;
+  uint64_t* replaced = &slots_[first_index];
+  for (size_t way = 0; way < set_size; ++way) {
+    uint64_t& slot = slots_[first_index ^ way];
+    if ((slot ^ hash) <= state_mask) return slot;
+    if ((slot & state_mask) < std::min(*replaced & state_mask, unusable_state)) replaced = &slot;
+  }
+  return *replaced;
+}
+
 const NextHopCache::Entry* NextHopCache::find_entry(const DatagramPath& path, TimePoint now) {
   const uint64_t hash = hash_path(path);
-  uint64_t& slot = slots_[hash % slot_count];
+  uint64_t& slot = find_slot(hash);
   uint64_t state = (slot ^ hash) <= state_mask ? slot & state_mask : 0;
   if (state < lookup_state) {
     ++state;

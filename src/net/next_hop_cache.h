@@ -33,13 +33,15 @@ class NextHopCache {
 
  private:
   void refresh_links(TimePoint now);
+  // Returns the slot of the flow with `hash`, or the one that it should take.
+  uint64_t& find_slot(uint64_t hash);
   // Returns the new state of the flow's slot.
   uint64_t resolve_flow(const DatagramPath& path);
 
   RouteQuery route_query_;
   RouteQuery link_query_;
   NetlinkSocket route_monitor_;
-  // A direct-mapped table. The upper 48 bits are those of the flow's hash, and the rest is its state.
+  // A set-associative table. The upper 48 bits are those of the flow's hash, and the rest is its state.
   std::vector<uint64_t> slots_;
   std::vector<Entry> entries_;
   TokenBucket lookup_budget_;
