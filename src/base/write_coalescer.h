@@ -18,7 +18,9 @@ template <typename Peer>
 class WriteCoalescer {
  public:
   explicit WriteCoalescer(CoalescingOptions options)
-      : max_delay_(options.max_delay), budget_(options.write_interval, burst_write_count) {}
+      : max_delay_(options.max_delay),
+        max_debt_(burst_write_count * options.write_interval),
+        budget_(options.write_interval, burst_write_count) {}
 
   // `peer` has new output and is not yet pending.
   void add_peer(Peer peer) { pending_.push_back({peer}); }
@@ -27,7 +29,10 @@ class WriteCoalescer {
   template <typename Predicate, typename Writer>
   TimePoint write_due(TimePoint now, Predicate is_large, Writer write) {
     std::erase_if(pending_, [&](const Entry& entry) {
-      const bool is_due = budget_.try_acquire_token(now) || entry.deadline <= now || is_large(entry.peer);
+      const bool has_token = budget_.try_acquire_token(now);
+      // Such a write borrows its token. Otherwise a thread with many peers would spend the budget on top of them.
+      if (!has_token && entry.deadline <= now) budget_.try_acquire_token(now + max_debt_);
+      const bool is_due = has_token || entry.deadline <= now || is_large(entry.peer);
       if (is_due) write(entry.peer);
       return is_due;
     });
@@ -50,6 +55,7 @@ class WriteCoalescer {
   };
 
   Duration max_delay_;
+  Duration max_debt_;
   TokenBucket budget_;
   std::vector<Entry> pending_;
 };

@@ -42,5 +42,11 @@ TEST(WriteCoalescerTest, ManyPeersGetFewerWritesWithinTheDelayLimit) {
   EXPECT_LT(result.write_count, 24 * 1000 / 4);
 }
 
+TEST(WriteCoalescerTest, WritesAtTheDeadlineCountAgainstTheBudget) {
+  // A peer is written every 5 ms. The first 64 writes are a burst.
+  EXPECT_LE(run_busy_peers(24, false).write_count, 24 * 1000 / 5 + 64);
+  EXPECT_LE(run_busy_peers(6, false).write_count, 2000 + 64);
+}
+
 }  // namespace
 }  // namespace stackbond
