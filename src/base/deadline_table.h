@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/time.h"
 
 namespace stackbond {
@@ -24,6 +25,8 @@ class DeadlineTable {
   }
 
   void lower_deadline(size_t index, TimePoint deadline) { set_deadline(index, std::min(deadlines_[index], deadline)); }
+
+  void prefetch_deadline(size_t index) const { prefetch_line(&deadlines_[index]); }
 
   // Clears each deadline that has expired and calls handle_index(index), which must not change the table.
   template <typename Handler>

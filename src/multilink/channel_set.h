@@ -64,6 +64,13 @@ class ChannelSet {
 
   // The channels that the next poll visits. Whatever gives a channel work before its deadline must wake it.
   [[nodiscard]] Selection list_awake() const { return {channels_, awake_mask_}; }
+  // Returns the channels that a poll at `time` visits, unless it wakes others.
+  [[nodiscard]] ChannelMask get_due_mask(TimePoint time) const {
+    ChannelMask mask = awake_mask_;
+    for (ChannelIndex index = 0; time >= deadline_ && index < max_channel_count; ++index)
+      mask |= deadlines_[index] <= time ? get_channel_bit(index) : 0;
+    return mask;
+  }
   // The channels that were awake since set_dormant().
   [[nodiscard]] Selection list_used() const { return {channels_, used_mask_}; }
   [[nodiscard]] ChannelMask get_in_flight_mask() const { return in_flight_mask_; }

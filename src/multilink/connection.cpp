@@ -128,7 +128,8 @@ bool Connection::set_channel_open(Channel& channel) {
   PacketSource& source = sender_.get_source();
   source.get_queue().enqueue(packet, now);
   // A packet that only joins a batch needs no work before the batch leaves.
-  deadline_ = std::min(deadline_, source.get_batch_time());
+  const Duration delay = source.get_queue().get_backlog_delay(now);
+  deadline_ = std::min(deadline_, std::max(source.get_batch_time(), delay > 0ms ? now + delay : distant_past));
 }
 
 void Connection::handle_packet_dropped(ByteView packet) {

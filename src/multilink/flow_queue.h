@@ -108,6 +108,10 @@ class FlowQueue {
     return batch_.empty() && (priority_flows_.empty() || priority_credit_ <= 0);
   }
   [[nodiscard]] TimePoint get_batch_time() const { return empty() ? distant_past : batch_timer_.get_batch_time(); }
+  // Returns how long a packet that joins a backlog may go without a poll. The channels are busy, and wake the link.
+  [[nodiscard]] Duration get_backlog_delay(TimePoint now) const {
+    return backlogged_flow_count_ > 0 ? batch_timer_.get_delay(BatchTimer::PacketKind::urgent, now) : Duration::zero();
+  }
   [[nodiscard]] size_t get_bytes() const { return bytes_; }
   // Returns whether the latest packet is among the first of a responsive flow.
   [[nodiscard]] bool is_in_slow_start() const { return is_in_slow_start_; }

@@ -32,7 +32,7 @@ void Reassembler::prefetch_next_packet(int level) const {
 }
 
 void FlowQueue::prefetch_flows() const {
-  batch_.prefetch_ends(0, 2);
+  batch_.prefetch_ends(0, 1);
   for (const Flow& flow : std::span(flows_).first(std::min(flows_.size(), max_flow_count))) {
     prefetch_line(&flow);
     if (backlogged_flow_count_ > 0) prefetch_line(&flow.packets);
@@ -46,6 +46,7 @@ void FlowQueue::prefetch_packets(int level) const {
     for (size_t index = 0; level == 1 && index < std::min<size_t>(batch_.size(), 2); ++index)
       prefetch_payload(batch_[index].data, batch_[index].size);
   } else if (!empty()) {
+    if (level == 0) prefetch_range(get_batch_state_end(), this + 1);
     for (const Flow& flow : std::span(flows_).first(std::min(flows_.size(), max_flow_count))) {
       if (level == 0) prefetch_object(flow);
       if (level == 1) flow.packets.prefetch_ends(2, 0);
@@ -67,7 +68,11 @@ void Connection::prefetch_state(LinkAccess access, int level) const {
       return;
     case LinkAccess::poll:
     case LinkAccess::receive:
-      if (level == 0) return prefetch_range(this, &attachments_);
+      if (level == 0) {
+        const FlowQueue& queue = sender_.get_source().get_queue();
+        prefetch_range(this, queue.get_batch_state_end());
+        return prefetch_range(&queue + 1, &attachments_);
+      }
       if (!cipher_) return;
       return access == LinkAccess::poll ? prefetch_for_poll(level) : prefetch_for_receipt(level);
   }
@@ -78,6 +83,11 @@ void Connection::prefetch_for_poll(int level) const {
   const size_t queued_bytes = source.get_queued_bytes();
   if (level == 1 && deadline_ != distant_past && receiver_.is_piggyback_due(deadline_)) {
     for (const Channel* const channel : channels_.list_used()) prefetch_object(channel->arrivals);
+  }
+  // A datagram has loaded the channels that it wakes.
+  if (level == 1 && deadline_ != distant_past) {
+    for (const Channel* const channel : channels_.select_channels(channels_.get_due_mask(deadline_)))
+      prefetch_sender(*channel);
   }
   if (queued_bytes == 0) return level == 1 ? prefetch_for_link_control() : void();
   const size_t added_count = std::min(queued_bytes / typical_packet_size + 1, confirmed_count);

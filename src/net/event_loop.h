@@ -22,6 +22,8 @@ class EventLoop {
   // average is never delayed, nor are the first `burst_iteration_count` extra iterations. See IterationPacer.
   explicit EventLoop(Duration batch_interval = {}, int burst_iteration_count = 16);
 
+  void set_min_batch_interval(Duration interval) { pacer_.set_min_interval(interval); }
+
   // `handle_readable` is also called for an error or a hang-up. `handle_writable` is called only while
   // set_write_interest() is on. Handlers may add and remove descriptors, their own included.
   void add_descriptor(int descriptor, Handler handle_readable, Handler handle_writable = {});

@@ -17,11 +17,14 @@ class IterationPacer {
  public:
   IterationPacer(Duration interval, int burst_count) : interval_(interval), burst_count_(burst_count) {}
 
+  // Lengthens the interval to at least `interval`, whatever the wake-up delay.
+  void set_min_interval(Duration interval) { min_interval_ = interval; }
+
   // Takes a token, and returns when the iteration may start.
   TimePoint reserve_iteration(TimePoint now) {
     const Duration interval =
         interval_ + std::clamp(delay_gain * (mean_wake_delay_ - usual_wake_delay), Duration::zero(), interval_);
-    return start_time_ = std::max(start_time_, now - burst_count_ * interval_) + interval;
+    return start_time_ = std::max(start_time_, now - burst_count_ * interval_) + std::max(interval, min_interval_);
   }
 
   // The thread has slept for the latest reservation until `now`.
@@ -35,6 +38,7 @@ class IterationPacer {
   static constexpr int delay_gain = 6;
 
   Duration interval_;
+  Duration min_interval_{};
   int burst_count_;
   TimePoint start_time_ = distant_past;
   Duration mean_wake_delay_{};

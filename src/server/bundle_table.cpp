@@ -251,13 +251,12 @@ void BundleTable::request_poll(SlotIndex index) {
 
 bool BundleTable::handle_message(ByteView message) {
   const bool is_valid = trunk::GatewayRecords::parse_message(message, [this]<typename Record>(const Record& record) {
-    const std::optional<SlotIndex> index = find_slot(record.bundle_id);
-    if (!index) return;
     if constexpr (record_access<Record> == LinkAccess::poll) {
       handle_record_batches();
-      handle_record(*index, record);
+      if (const std::optional<SlotIndex> index = find_slot(record.bundle_id)) handle_record(*index, record);
     } else {
-      std::get<RecordBatch<Record>>(record_batches_).emplace_back(*index, record);
+      prefetch_lookup(record.bundle_id);
+      std::get<RecordBatch<Record>>(record_batches_).emplace_back(SlotIndex(), record);
     }
   });
   handle_record_batches();
@@ -271,8 +270,16 @@ void BundleTable::handle_record_batches() {
 
 template <typename Record>
 void BundleTable::handle_record_batch(RecordBatch<Record>& batch) {
+  size_t count = 0;
+  for (const auto& entry : batch) {
+    const std::optional<SlotIndex> index = find_slot(entry.second.bundle_id);
+    if (!index) continue;
+    prefetch_line(&slots_[*index]);
+    deadlines_.prefetch_deadline(*index);
+    batch[count++] = {*index, entry.second};
+  }
   run_prefetch_pipeline<OwnedBundle::prefetch_level_count - 1>(
-      batch.size(), record_prefetch_distance,
+      count, record_prefetch_distance,
       [&](size_t position, int level) {
         if (position == 0 || batch[position].first != batch[position - 1].first)
           slots_[batch[position].first].bundle->prefetch_state(record_access<Record>, level);

@@ -30,6 +30,8 @@ class BundleTable {
   void install_bundle(const InstallBundle& installation, TimePoint now);
   void remove_bundle(BundleId bundle_id);
   [[nodiscard]] OwnedBundle* find_bundle(BundleId bundle_id) const;
+  // Starts to load what find_bundle() needs first.
+  void prefetch_lookup(BundleId bundle_id) const { prefetch_table_entry(slot_indexes_, bundle_id); }
   [[nodiscard]] std::vector<BundleId> list_silent_bundles(TimePoint now, Duration duration) const;
   // Makes the next poll() poll the bundle. Call it after changing the result of find_bundle().
   void request_poll(BundleId bundle_id);
@@ -41,6 +43,7 @@ class BundleTable {
   // Call it before poll(). `datagram_delay` is the longest time for which a datagram since the previous call has
   // waited.
   void update_fair_share(Duration busy_time, Duration datagram_delay, TimePoint now);
+  [[nodiscard]] uint8_t get_batch_level() const { return environment_.batch_level; }
   [[nodiscard]] bool is_limiting() const { return environment_.overload.is_limiting(); }
   // Polls a bounded number of the bundles that are due, longest waiting first.
   TimePoint poll(TimePoint now);

@@ -365,11 +365,12 @@ bool OwnedBundle::has_unreported_counts() const {
 }
 
 TimePoint OwnedBundle::poll_checkpoint(TimePoint now) {
-  if (!has_unreported_counts()) return no_deadline;
+  // One more poll at the end of the interval costs less than the cache misses of has_unreported_counts() in each.
   if (now < next_checkpoint_time_) {
     if (get_billed_bytes() != reported_bytes_) send_byte_count();
     return next_checkpoint_time_;
   }
+  if (!has_unreported_counts()) return no_deadline;
   next_checkpoint_time_ = now + trunk::checkpoint_interval;
   rate_meter_->sample_counters(*link_, now);
   send_checkpoint();

@@ -225,11 +225,11 @@ class OwnedBundle final : private LinkListener {
   TimePoint next_idle_event_time_ = distant_past;
   // When the site is told that the gateway confirms none of its packets.
   TimePoint refusal_time_ = no_deadline;
+  uint64_t reported_bytes_ = 0;
+  std::array<std::optional<ChannelPath>, max_channel_count> channels_;
   trunk::Checkpoint last_checkpoint_;
   // The site's report at that checkpoint, without the limits.
   std::optional<SiteReport> last_report_;
-  uint64_t reported_bytes_ = 0;
-  std::array<std::optional<ChannelPath>, max_channel_count> channels_;
   // A copy of the gateway's account from the start of the latest term, with the ended terms of this owner.
   Account account_;
   Generation generation_{};

@@ -6,7 +6,7 @@
 namespace stackbond {
 namespace {
 
-constexpr CoalescingOptions tunnel_coalescing{.write_interval = 500us, .max_delay = 3500us};
+constexpr CoalescingOptions tunnel_coalescing{.write_interval = 500us, .max_delay = 2500us};
 // A write costs as much as about four of its datagrams, so one of this many need not wait.
 constexpr size_t large_datagram_count = 8;
 // Fits one GSO batch at an MTU of 1,500.

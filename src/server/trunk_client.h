@@ -162,7 +162,7 @@ class TrunkSet {
   bool is_full_mesh_ = true;
   std::map<SocketAddress, TrunkConnection> connections_;
   // A write costs system calls at both ends.
-  WriteCoalescer<StreamId> pending_connections_{{.write_interval = 1ms, .max_delay = 3500us}};
+  WriteCoalescer<StreamId> pending_connections_{{.write_interval = 1ms, .max_delay = 2500us}};
   TimePoint next_tick_time_ = distant_past;
   WorkerLoad load_;
   // A client can attach before the next tick.

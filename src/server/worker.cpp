@@ -228,6 +228,7 @@ class Worker::Impl {
 
   void queue_forwarded_datagram(const ForwardedBatch::Entry& entry, TimePoint now) {
     if (entry.record.datagram.size() > max_channel_datagram_size) return count_drop(DropReason::malformed);
+    bundles_.prefetch_lookup(entry.header.bundle_id);
     forwarded_.add_entry(entry);
     if (forwarded_.is_full()) handle_forwarded_batch(now);
   }
@@ -391,6 +392,8 @@ void Worker::handle_command(WorkerCommand command, TimePoint now) {
 void Worker::record_iteration(Duration busy_time, TimePoint now) { impl_->record_iteration(busy_time, now); }
 
 bool Worker::has_backlog() const { return impl_->get_bundles().has_due_bundles(); }
+
+uint8_t Worker::get_batch_level() const { return impl_->get_bundles().get_batch_level(); }
 
 TimePoint Worker::poll(TimePoint now) { return impl_->poll(now); }
 

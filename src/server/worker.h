@@ -54,6 +54,8 @@ class Worker {
   // Does a bounded amount of work. has_backlog() tells whether some is left.
   TimePoint poll(TimePoint now);
   [[nodiscard]] bool has_backlog() const;
+  // See BatchLevelMeter.
+  [[nodiscard]] uint8_t get_batch_level() const;
 
  private:
   class Impl;

@@ -23,6 +23,14 @@ class IterationPacerTest : public testing::Test {
   TimePoint now_{100s};
 };
 
+TEST_F(IterationPacerTest, AMinimumIntervalDoesNotAddToThatOfALateThread) {
+  pacer_.set_min_interval(3ms);
+  count_iterations_per_second(60us);
+  EXPECT_NEAR(count_iterations_per_second(60us), 333, 1);
+  count_iterations_per_second(1ms);
+  EXPECT_NEAR(count_iterations_per_second(1ms), 250, 1);
+}
+
 TEST_F(IterationPacerTest, AllowsABurstAndThenOneIterationPerInterval) {
   EXPECT_NEAR(count_iterations_per_second(60us), 516, 1);
   EXPECT_NEAR(count_iterations_per_second(60us), 500, 1);
