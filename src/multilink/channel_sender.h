@@ -61,6 +61,7 @@ class ChannelSender {
   void set_replaceable(bool is_replaceable) { is_replaceable_ = is_replaceable; }
   // See AttachmentFrame::is_late.
   void set_owner_late(bool is_late) { is_owner_late_ = is_late; }
+  void set_sparing(bool is_sparing) { controller_.set_sparing(is_sparing); }
   // Sets a constant part of get_failure_cost().
   void set_transport_cost(Duration cost) { transport_cost_ = cost; }
   [[nodiscard]] TimePoint get_deadline() const;

@@ -328,10 +328,11 @@ bool DataSender::has_data(const Channel& channel, Threshold threshold) {
 
 void DataSender::send_burst(Channel& channel, Threshold threshold, const PacketSource::Context& context) {
   const TimePoint now = context.now;
+  const bool precedes_call = has_real_time_flow() && !channel.is_slow;
+  channel.sender.set_sparing(precedes_call);
   const ChannelBurst burst =
       output_.open_burst(channel, channel.sender.start_burst(source_.get_queue().is_in_slow_start(),
                                                              source_.get_queue().get_batch_level(now), now));
-  const bool precedes_call = has_real_time_flow() && !channel.is_slow;
   const bool uses_parity = precedes_call && is_parity_accepted_ && channel.sender.needs_parity(now);
   if (!uses_parity) channel.sent_parity.reset();
   const size_t max_size = channel.sender.get_max_datagram_size() - (uses_parity ? parity_header_size : 0);

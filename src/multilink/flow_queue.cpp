@@ -204,7 +204,7 @@ QueuedPacket FlowQueue::dequeue_by_priority(const QueueLimits& limits, TimePoint
     // Real-time flows that fit into two thirds of the channels have more of the packets' bytes, because of the headers.
     const bool fits_share = flow.profile.get_real_time_rate() > 0 &&
                             static_cast<float>(real_time_rate_) < 0.9F * flow_limits_.max_real_time_rate;
-    priority_credit_ -= fits_share ? packet.size * priority_weight / (priority_weight + 1) : packet.size;
+    priority_credit_ -= fits_share ? packet.size / 2 : packet.size;
     return packet;
   }
   return {};
@@ -422,9 +422,11 @@ bool FlowQueue::classify_arrival(Flow& flow, const FlowIdentity& identity, ByteV
   if (profile.is_established() || profile.has_call() || identity.is_expedited)
     batch_timer_.record_real_time_packet(now);
   using enum BatchTimer::PacketKind;
-  batch_timer_.add_packet(!profile.is_bulk()        ? urgent
-                          : profile.is_responsive() ? responsive
-                                                    : bulk,
+  // quic-go's window grows only by the first acknowledgements of a batch.
+  const bool is_quic_ack = profile.is_responsive() && !identity.is_tcp && !identity.is_timed;
+  batch_timer_.add_packet(!profile.is_bulk() || is_quic_ack ? urgent
+                          : profile.is_responsive()         ? responsive
+                                                            : bulk,
                           direct_bytes_, empty(), now);
   if (!identity.is_timed || profile.get_real_time_rate() > 0) return false;
   if (profile.has_inner_handshake()) start_flow(flow, identity, packet, now);

@@ -13,6 +13,7 @@ constexpr double min_gain = 1.02;
 constexpr double max_cruise_gain = 1.12;
 constexpr double max_gain = 2.5;
 constexpr double drain_gain = 0.6;
+constexpr double rest_gain = 0.97;
 // Loss up to this fraction is taken as random, and the lost bytes count as carried.
 constexpr double random_loss_fraction = 0.02;
 constexpr double congestion_loss_fraction = 0.15;
@@ -100,7 +101,7 @@ void RateController::assume_capacity(double capacity) {
 }
 
 double RateController::get_pacing_rate(bool carries_slow_start, TimePoint now) const {
-  double rate = capacity_ * (now < drain_.end_time ? drain_gain : gain_ + refill_gain_);
+  double rate = capacity_ * (now < drain_.end_time ? drain_gain : is_resting(now) ? rest_gain : gain_ + refill_gain_);
   if (is_starting() && carries_slow_start) {
     rate = std::max(capacity_ * gain_, slow_start_rate);
   } else if (now >= pulse_end_time_ && is_accelerating()) {
@@ -207,7 +208,8 @@ RateController::Measurement RateController::measure_interval(const DeliverySampl
                      .is_lossy = loss_fraction_ > congestion_loss_fraction,
                      .has_queue = queue_delay_ > get_queue_limit()};
   result.has_long_queue = queue_delay_ > get_queue_limit() + arrival_span;
-  const bool is_in_drain = sample.send_time > drain_.start_time && interval_->send_time < drain_.end_time;
+  const bool is_in_drain = sample.send_time > drain_.start_time &&
+                           (interval_->send_time < drain_.end_time || is_resting(interval_->send_time));
   // A sender that its window limits is held back within each burst, and pauses between them.
   const bool is_at_capacity =
       result.is_limited && sent_bytes * max_cruise_gain >= capacity_ * to_seconds(result.send_span);
@@ -248,7 +250,8 @@ void RateController::update_phase(const Measurement& measurement, Duration delay
              (!is_draining && has_standing_queue)) {
     if (!is_draining) phase_ = Phase::probing;
     reset_gain(now);
-  } else if (measurement.is_limited && !measurement.has_queue && interval_->send_time >= gain_time_) {
+  } else if (measurement.is_limited && !measurement.has_queue && interval_->send_time >= gain_time_ &&
+             !is_resting(interval_->send_time)) {
     raise_gain(measurement.send_span, now);
   }
 }
@@ -277,6 +280,11 @@ void RateController::reset_gain(TimePoint now) {
   gain_ = std::clamp(1 + to_seconds(get_queue_limit()) / to_seconds(cycle_time), min_gain, max_cruise_gain);
   gain_time_ = now;
   probed_queue_ = {};
+}
+
+bool RateController::is_resting(TimePoint time) const {
+  return is_sparing_ && time < drain_.end_time + full_drain_interval &&
+         capacity_sample_count_ > peak_sample_count / 4 && !is_variable();
 }
 
 Duration RateController::get_queue_limit() const { return min_queue_limit + 2 * jitter_; }

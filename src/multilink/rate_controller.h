@@ -47,6 +47,9 @@ class RateController {
   // Forgets everything that refers to the peer's clock.
   void start_term();
   void assume_capacity(double capacity);
+  // While this is set, a constant channel rests just below its capacity after each drain, so that it seldom has a
+  // queue.
+  void set_sparing(bool is_sparing) { is_sparing_ = is_sparing; }
 
   [[nodiscard]] Phase get_phase() const { return phase_; }
   [[nodiscard]] double get_capacity() const { return capacity_; }
@@ -121,6 +124,8 @@ class RateController {
   void schedule_pulse(TimePoint now);
   void raise_gain(Duration send_span, TimePoint now);
   void reset_gain(TimePoint now);
+  // Returns whether the rate is held below the capacity at `time`, which is after the latest drain.
+  [[nodiscard]] bool is_resting(TimePoint time) const;
   [[nodiscard]] Duration get_queue_limit() const;
   [[nodiscard]] Duration get_standing_queue() const;
   [[nodiscard]] Duration get_drain_threshold() const;
@@ -153,6 +158,7 @@ class RateController {
   Drain drain_;
   uint8_t capacity_sample_count_ = 1;
   bool is_measured_ = false;
+  bool is_sparing_ = false;
   Phase phase_ = Phase::starting;
   // In Phase::starting: what has arrived without a queue in the current and in the best round trip.
   TimePoint round_start_time_ = distant_past;
