@@ -11,11 +11,11 @@
 | A side waited out its hold-down, although no member worked. | An unanswered challenge ends the hold-down. |
 | The larger side won, although its gateways had no trunk or no path to the core. | A gateway's heartbeat to the witnesses says so, and such a gateway does not count for its side. |
 | The owners of a cut-off zone kept answering their sites, which therefore did not search. | A holder without lease, ledger and enough witnesses ends its terms. |
-| A server without the ledger stayed a member for 5 s. | That time only has to cover the return from an outage of the whole ledger. Otherwise it is 1.5 s. |
 | A holder whose trunks failed handed over to a standby that had failed too, which cost 2.2 s. | A handover needs a recent grant, and no restart delay follows its timeout. |
 | Delays for ranking added up to over 3 s. | A drained gateway waits 500 ms, and a side with at most a third of the members 1.1 s. |
 
-Of 111 seeds that failed before, 29 pass.
+Evicting a server that alone lacks the ledger after 1.5 s instead of 5 s ended more stalls, and was reverted. An eviction loses the packets in flight, and
+`gateway_drain_drops_packets_of_owner_without_ledger.py` lost one at an owner that was working. The simulator allows that loss, so only real processes showed it.
 
 ## What remains
 

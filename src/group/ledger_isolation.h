@@ -1,7 +1,5 @@
 #pragma once
 
-#include <utility>
-
 #include "base/timing.h"
 
 namespace stackbond {
@@ -12,15 +10,10 @@ class LedgerIsolation {
  public:
   // Call it for each heartbeat request. Returns true if the request must not be answered.
   bool check_request(bool has_quorum, bool has_monitor_quorum, TimePoint now) {
-    if (has_quorum) {
-      has_own_fault_ = true;
-      contact_time_ = now;
-    }
     if (has_quorum || !has_monitor_quorum) return false;
-    if (now - std::exchange(contact_time_, now) > 2 * timing::heartbeat_interval) has_own_fault_ = false;
     if (now - last_time_ > max_request_gap) start_time_ = now;
     last_time_ = now;
-    return now - start_time_ >= (has_own_fault_ ? own_fault_timeout : isolation_timeout);
+    return now - start_time_ >= isolation_timeout;
   }
 
   [[nodiscard]] bool is_isolated(TimePoint now) const { return now - last_time_ <= 2 * timing::heartbeat_interval; }
@@ -28,16 +21,11 @@ class LedgerIsolation {
  private:
   // Longer than the spread of the times at which the servers reconnect after an outage of the whole ledger.
   static constexpr Duration isolation_timeout = 5 * timing::commit_timeout;
-  // After this time, every client has noticed a failure of the whole ledger.
-  static constexpr Duration own_fault_timeout = timing::commit_timeout / 2;
   static constexpr Duration max_request_gap = 2 * timing::silence_timeout;
 
   // The first and the latest request of a series that this server received without a quorum, from monitors with one.
   TimePoint start_time_ = distant_past;
   TimePoint last_time_ = distant_past;
-  // The latest request at which either end had a quorum, and whether the monitors have had one ever since this server.
-  TimePoint contact_time_ = distant_past;
-  bool has_own_fault_ = false;
 };
 
 }  // namespace stackbond

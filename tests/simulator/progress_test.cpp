@@ -181,21 +181,19 @@ TEST(ProgressTest, RestartedSiteJoinsAnOwnerThatItsOnlyIngressServerCannotReachA
   EXPECT_EQ(run_and_expect_pass(plan)["sites"]["connected"], 30);
 }
 
-// Six servers do not regain the ledger after its outage, and are not evicted yet. They are both coordinators of some of
-// the orphans.
+// Six servers have lost the ledger and are not evicted yet. They are both coordinators of some of the orphans.
 TEST(ProgressTest, OrphanResumesAlthoughBothCoordinatorsHaveLostTheLedger) {
   SimulationPlan plan = make_test_plan(12, 100, 6s);
   plan.scenario.servers.max_bundles = 200;
   plan.scenario.servers.seed_bids = {"default", "default", "default", "offload"};
   plan.scenario.traffic.interactive_interval = 100ms;
   plan.scenario.stall_limit = 2s;
-  add_fault(plan, FaultKind::ledger_stop, 800ms, 1500ms);
   add_filter(plan, FaultKind::port_block, {.ports = {ledger_port}}, {1, 5, 6, 8, 10, 11});
   add_fault(plan, FaultKind::server_crash, 3200ms, std::nullopt, {3});
   EXPECT_GT(run_and_expect_pass(plan)["server_counters"]["stall_moves"], 0);
 }
 
-// The owner would be evicted only at 3.8 s.
+// The owner would be evicted only at 8.3 s.
 TEST(ProgressTest, RestartedSiteLeavesAnOwnerThatAloneHasLostTheLedger) {
   SimulationPlan plan = make_progress_plan(6s);
   add_filter(plan, FaultKind::port_block, {.ports = {ledger_port}});
