@@ -17,7 +17,7 @@ include(CTest)
 
 set(agent_directories base crypto wire multilink net agent)
 # A directory may include headers only from directories that precede it.
-foreach(directory base crypto wire accounting multilink ledger group net monitoring server gateway agent backup supervisor provisioning restore operations ctl radius)
+foreach(directory base crypto wire accounting multilink ledger group net monitoring server gateway agent backup supervisor provisioning restore operations api ctl radius)
   if(directory IN_LIST agent_directories OR NOT STACKBOND_AGENT_ONLY)
     add_subdirectory(src/${directory})
   endif()

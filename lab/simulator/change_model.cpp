@@ -43,6 +43,8 @@ void ChangeModel::edit_record(const OperatorChange& change) {
     record.set_up_rate_kbps(change.rate_kbps);
     sink_.record_event(
         {events_.get_time() - origin_, static_cast<uint32_t>(change.site_index), RatePlanSet{change.rate_kbps}});
+  } else if (change.kind == ChangeKind::restriction) {
+    record.set_is_restricted(!record.is_restricted());
   } else if (record.next_public_key().empty()) {
     const Key other_key = KeyPair::from_private_key(random_.generate_array<sizeof(Key)>()).public_key;
     record.set_next_public_key(to_byte_string(other_key));

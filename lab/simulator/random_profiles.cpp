@@ -38,6 +38,12 @@ void add_random_profiles(SimulationPlan& plan) {
                             .site_index = random.draw_index(2) * random.draw_index(site_count),
                             .profile_text = draw_profile_text(random)});
   }
+  while (plan.scenario.has_managed_sites && random.draw_uniform() < 0.6) {
+    const Duration fault_start = fault_starts[random.draw_index(fault_starts.size())];
+    plan.changes.push_back({.kind = ChangeKind::restriction,
+                            .start = std::max(fault_start + random.draw_duration(1s) - 700ms, Duration::zero()),
+                            .site_index = random.draw_index(2) * random.draw_index(site_count)});
+  }
 }
 
 }  // namespace stackbond::lab

@@ -177,8 +177,13 @@ Report Simulation::finish() {
     report["failures"].push_back(fmt::format("a packet was delayed by {:.0f} ms", to_milliseconds(delay)));
   for (size_t index = 0; index < sites.size(); ++index) {
     const SiteView& view = sites[index].status ? sites[index] : earlier_sites[index];
-    if (view.state == RolloutState::applied) continue;
-    report["failures"].push_back(fmt::format("the profile of site-{} is {}", index, get_name(view.state)));
+    const ledger::BundleRecord record = group_.read_bundle_record(index);
+    const uint32_t offline_time = record.site_log().offline_time();
+    if (view.state == RolloutState::applied && view.is_restricted == record.is_restricted() && offline_time == 0)
+      continue;
+    report["failures"].push_back(fmt::format(
+        "the profile of site-{} is {}; is_restricted is {} at its owner and {} in the ledger; offline_time={}", index,
+        get_name(view.state), view.is_restricted, record.is_restricted(), offline_time));
     report["simulation"]["missing_profile"] = true;
   }
   if (const size_t count = maintenance_->get_pending_restart_count(); count > 0) {

@@ -88,10 +88,9 @@ struct Disturbance {
 // routed_prefix  The site gets a further prefix, which carries no traffic.
 // site_key       A rotation of the site's key starts.
 // group_key      The group key is rotated.
-// profile        The group's only profile gets `profile_text`. It is assigned to this site and all later ones, and to
-// no
-//                earlier one.
-STACKBOND_NAMED_ENUM(ChangeKind, rate_plan, routed_prefix, site_key, group_key, profile);
+// profile        The group's only profile gets `profile_text`. Only this site and all later ones have it.
+// restriction    The site's restriction begins or ends. All of the workload is among the restricted_prefixes.
+STACKBOND_NAMED_ENUM(ChangeKind, rate_plan, routed_prefix, site_key, group_key, profile, restriction);
 
 // A change of the configuration that must interrupt nothing.
 struct OperatorChange {

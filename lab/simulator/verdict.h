@@ -13,7 +13,7 @@ namespace stackbond::lab {
 // late_recovery   A site had no traffic at the recovery deadline, a packet was late, or a restart did not end.
 // no_recovery     A site had none from that deadline until the end of the run.
 // unexpected_loss A packet is missing in a lossless plan.
-// missing_profile A site lacks its profile at the end of the run.
+// missing_profile At the end of the run, a site lacks its profile or its restriction, or is listed as offline.
 // no_progress     The simulation did not end within its limit of CPU time.
 // crash           An exception, a failed check or a signal ended the simulation.
 STACKBOND_NAMED_ENUM(SimulationFailure, late_recovery, no_recovery, unexpected_loss, missing_profile, no_progress,

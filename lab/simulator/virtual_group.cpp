@@ -85,6 +85,8 @@ ServerOptions VirtualGroup::make_server_options(const SimulationPlan& plan, size
       .is_direct_return_enabled = settings.is_direct_return_enabled,
       .worker_count = static_cast<uint16_t>(settings.get_worker_count()),
       .max_bundles = static_cast<uint32_t>(settings.max_bundles)};
+  options.restricted_prefixes = {IpPrefix::parse("198.18.0.0/16").value(),
+                                 IpPrefix::parse("2001:db8:ffff::/48").value()};
   if (index < settings.seed_bids.size()) options.seed_bid = SeedBid::parse(settings.seed_bids[index]).value();
   if (settings.max_channels) options.max_channels = static_cast<uint32_t>(*settings.max_channels);
   if (settings.max_buffer_mib) options.max_buffer_bytes = *settings.max_buffer_mib << 20;

@@ -18,7 +18,8 @@ constexpr size_t min_token_size = 16;
 // In base64, it fits into a request's head.
 constexpr size_t max_token_size = HttpListener::max_head_size / 4;
 
-// A web site whose name resolves to a loopback address can make a browser send requests, but only under that name.
+}  // namespace
+
 bool is_local_host_header(const std::string& host) {
   const std::string name = host.starts_with('[') ? host.substr(1, host.find(']') - 1) : host.substr(0, host.find(':'));
   return name.empty() || name == "localhost" || IpAddress::parse(name).has_value();
@@ -34,8 +35,6 @@ std::string extract_token(const std::string& authorization) {
   if (scheme != "basic" || !absl::Base64Unescape(credentials, &user_and_password)) return {};
   return user_and_password.substr(user_and_password.find(':') + 1);
 }
-
-}  // namespace
 
 HttpOptions make_http_options(const SocketAddress& address, const std::string& token_file) {
   HttpOptions options{address};

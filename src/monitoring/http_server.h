@@ -20,6 +20,11 @@ struct HttpOptions {
 // unusable, or if `address` is not a loopback address and there is no token.
 HttpOptions make_http_options(const SocketAddress& address, const std::string& token_file);
 
+// Returns the bearer token or the password of an Authorization header, or an empty text.
+std::string extract_token(const std::string& authorization);
+// A web site whose name resolves to a loopback address can make a browser send requests, but only under that name.
+bool is_local_host_header(const std::string& host);
+
 struct HttpResponse {
   int status = 200;
   std::string content_type = "text/plain; charset=utf-8";

@@ -9,6 +9,7 @@
 #include "net/file_descriptor.h"
 #include "operations/holder_watch.h"
 #include "operations/pcapng.h"
+#include "provisioning/history.h"
 
 namespace stackbond::ctl {
 namespace {
@@ -83,14 +84,16 @@ class GatewayCapture {
 
 }  // namespace
 
-Report run_capture(Context& context, const CaptureOptions& options, int termination_descriptor) {
+Report capture_packets(Context& context, const CaptureOptions& options, int termination_descriptor,
+                       const std::function<void(const std::string&)>& handle_start,
+                       const std::function<void(std::string_view)>& write_data) {
   const Subscriber subscriber = get_subscriber(context.ledger, options.name);
+  commit_audit_record(context.ledger, subscriber, "capture", {fmt::format("snap_length={}", options.snap_length)});
   std::optional<GatewayCapture> source(std::in_place, context, subscriber, options.snap_length);
   const TimePoint start_time = read_monotonic_clock();
   HolderWatch holder_watch(context.store, subscriber.id);
-  const FileDescriptor output = open_output(options.output_path);
-  write_output(output, encode_pcapng_header(options.name, options.snap_length));
-  print_to_standard_error("capturing {} at {}\n", options.name, source->get_gateway().name);
+  handle_start(source->get_gateway().name);
+  write_data(encode_pcapng_header(options.name, options.snap_length));
 
   Report report;
   uint64_t packet_count = 0;
@@ -108,7 +111,7 @@ Report run_capture(Context& context, const CaptureOptions& options, int terminat
       blocks += source->encode_packet(packet);
       ++packet_count;
     }
-    write_output(output, blocks);
+    write_data(blocks);
     if (is_terminated || has_enough_packets() ||
         (options.duration_s > 0 && to_seconds(read_monotonic_clock() - start_time) >= options.duration_s))
       break;
@@ -119,10 +122,21 @@ Report run_capture(Context& context, const CaptureOptions& options, int terminat
                                           source->get_gateway().name, packet_count));
   }
   report.json = {{"packets", packet_count}, {"missed_packets", dropped_count}};
-  if (options.output_path != "-")
-    report.text = fmt::format("wrote {} packets to {}\n", packet_count, options.output_path);
   if (dropped_count > 0)
     report.warnings.push_back(fmt::format("the capture missed {} packets; lower --snap-length", dropped_count));
+  return report;
+}
+
+Report run_capture(Context& context, const CaptureOptions& options, int termination_descriptor) {
+  FileDescriptor output;
+  const auto open_file = [&](const std::string& gateway_name) {
+    output = open_output(options.output_path);
+    print_to_standard_error("capturing {} at {}\n", options.name, gateway_name);
+  };
+  Report report = capture_packets(context, options, termination_descriptor, open_file,
+                                  [&](std::string_view data) { write_output(output, data); });
+  if (options.output_path != "-")
+    report.text = fmt::format("wrote {} packets to {}\n", report.json["packets"].dump(), options.output_path);
   return report;
 }
 

@@ -16,8 +16,13 @@ struct CaptureOptions {
   double duration_s = 0;
 };
 
-// Writes the bundle's IP packets as its gateway sees them, until a limit of `options`, SIGINT or SIGTERM.
-// `termination_descriptor` is the result of open_termination_signals().
+// Passes the bundle's IP packets, as its gateway sees them, to `write_data` in the pcapng format, until a limit of
+// `options`, or until `termination_descriptor` is readable. `handle_start` gets the gateway's name before any data. The
+// audit log gets a record.
+Report capture_packets(Context& context, const CaptureOptions& options, int termination_descriptor,
+                       const std::function<void(const std::string&)>& handle_start,
+                       const std::function<void(std::string_view)>& write_data);
+// Writes them to options.output_path.
 Report run_capture(Context& context, const CaptureOptions& options, int termination_descriptor);
 
 }  // namespace stackbond::ctl

@@ -38,6 +38,8 @@ Config read_config(const std::filesystem::path& path);
 struct Context : QueryOptions {
   Context(const Config& config, Duration ledger_timeout, Duration process_timeout);
 
+  // Returns another connection to the same group. A context serves one thread at a time.
+  std::function<std::unique_ptr<Context>()> create_copy;
   // A command that runs until it is stopped must follow this file with a GroupKeyWatcher.
   std::filesystem::path group_key_path;
   std::optional<HostAndPort> agent_server;

@@ -1,6 +1,6 @@
 #include "operations/provisioning_commands.h"
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include "ledger/keys.h"
 
@@ -23,6 +23,20 @@ Json describe_subscriber(const Subscriber& subscriber) {
           {"ipv6_prefix", record.ipv6_prefix() != 0 ? Json(get_ipv6_prefix(record).to_string()) : Json()},
           {"shard_id", is_bound ? Json(record.gateway_id()) : Json()},
           {"gateway_id", is_bound ? Json(record.gateway_id()) : Json()}};
+}
+
+Json describe_profile(const SiteProfile& profile) {
+  return {{"name", profile.name}, {"version", profile.version}, {"text", profile.text}};
+}
+
+Json describe_audit_record(const provisioning::AuditRecord& record) {
+  const bool has_subscriber = record.subscriber_id() != 0;
+  return {{"time", format_wall_time(to_wall_time(record.time()))},
+          {"actor", record.actor()},
+          {"action", record.action()},
+          {"name", has_subscriber ? Json(record.subscriber_name()) : Json()},
+          {"id", has_subscriber ? Json(record.subscriber_id()) : Json()},
+          {"details", fmt::format("{}", fmt::join(record.details(), " "))}};
 }
 
 Report run_key_generate(const std::filesystem::path& path) {

@@ -8,12 +8,17 @@
 #include "operations/context.h"
 #include "operations/report.h"
 #include "provisioning/provisioning.h"
+#include "wire/site_documents.h"
 
 namespace stackbond::ctl {
 
 // Returns the keys "name", "id", "address", "ipv6_prefix" and "shard_id". "gateway_id" is a deprecated name of the
 // last.
 Json describe_subscriber(const Subscriber& subscriber);
+
+Json describe_profile(const SiteProfile& profile);
+// Returns an element of `history list`.
+Json describe_audit_record(const provisioning::AuditRecord& record);
 
 // Adds a warning for each pool whose gateway is not among the registered `gateways`.
 void warn_of_unknown_gateways(LedgerClient& client, const std::map<GatewayId, ledger::GatewayRecord>& gateways,

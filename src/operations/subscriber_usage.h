@@ -14,7 +14,9 @@ struct UsagePeriod {
   std::optional<absl::CivilDay> end_date;
 };
 
-Report run_subscriber_usage(Context& context, const UsagePeriod& period, char separator);
+// With a `subscriber`, it lists no other.
+Report run_subscriber_usage(Context& context, const UsagePeriod& period, char separator,
+                            const std::optional<Subscriber>& subscriber = {});
 Report run_usage_snapshot(Context& context);
 
 }  // namespace stackbond::ctl

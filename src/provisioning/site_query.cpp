@@ -37,7 +37,8 @@ SiteView make_site_view(const ledger::BundleRecord& record, const ProfileTable& 
                         const management::OwnedBundle& bundle) {
   const management::Site& site = bundle.site();
   SiteView view{RolloutState::pending, "", bundle.agent_version(),
-                site.status().empty() ? std::nullopt : parse_site_status(view_bytes(site.status()))};
+                site.status().empty() ? std::nullopt : parse_site_status(view_bytes(site.status())),
+                site.is_restricted()};
   const auto profile = profiles.find(record.profile());
   const ProfileId expected_id = profile == profiles.end() ? ProfileId{} : profile->second.id;
   if (profile == profiles.end() && !record.profile().empty()) {

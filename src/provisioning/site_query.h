@@ -22,6 +22,8 @@ struct SiteView {
   // These two are untrusted, and are empty if the owner has no report.
   std::string agent_version;
   std::optional<SiteStatus> status;
+  // What the owner enforces.
+  bool is_restricted = false;
 };
 
 // `bundle` is the owner's description of the subscriber with `record`.

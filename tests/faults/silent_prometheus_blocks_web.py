@@ -22,9 +22,9 @@ def check_metrics():
         def fetch_path(path):
             return try_command(["curl", "-sf", "-m", 5, f"127.0.0.1:4706/{path}"], namespace).returncode == 0
 
-        wait_until("web has the subscribers", lambda: fetch_path("api/bundle?id=1"))
+        wait_until("web has the subscribers", lambda: fetch_path("v1/sites/1"))
         for _ in range(0 if IS_CONTROL else 22):
-            url = "127.0.0.1:4706/api/history?id=1&from=1h&to=now"
+            url = "127.0.0.1:4706/v1/sites/1/history?from=1h&to=now"
             lab.start_process(["curl", "-s", url], namespace, stdout=subprocess.DEVNULL)
         time.sleep(1)
         return compare_values({"/metrics answers": True}, {"/metrics answers": fetch_path("metrics")})

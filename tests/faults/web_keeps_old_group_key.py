@@ -15,7 +15,7 @@ from fixture.system import SetupError, poll_until
 
 def list_web_problems() -> list[str]:
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
-        "http://127.0.0.1:4706/api/health"
+        "http://127.0.0.1:4706/v1/status"
     ) as response:
         return sorted(f"{row['code']}:{row['subject']}" for row in json.load(response)["problems"])
 

@@ -39,7 +39,7 @@ def check_diagnoses():
     response_count, errors = 0, []
     with enter_namespace(host):
         while not drains.done():
-            bundle = json.load(OPENER.open(f"http://127.0.0.1:4706/api/bundle?id={response_count % SITE_COUNT + 1}"))
+            bundle = json.load(OPENER.open(f"http://127.0.0.1:4706/v1/sites/{response_count % SITE_COUNT + 1}"))
             response_count += 1
             if bundle["down"] is None:
                 errors.append(bundle["diagnosis"][0]["message"])

@@ -4,6 +4,7 @@
 #include "base/utf8.h"
 #include "ledger/quota_counts.h"
 #include "tests/fuzz/fuzz_target.h"
+#include "tests/support/dhcp_messages.h"
 
 namespace stackbond {
 namespace {
@@ -65,8 +66,13 @@ void run_site_status_input(ByteView input) {
 }
 
 std::vector<Bytes> make_site_status_seeds() {
-  return {encode_document(SiteStatus{
-      {5}, {ProfileId{1}, ProfileState::failed, "cause"}, {{"dsl", "é", 900, 3}}, {{seed_count}}, {2, 100}})};
+  return {encode_document(SiteStatus{{5},
+                                     {ProfileId{1}, ProfileState::failed, "cause"},
+                                     {{"dsl", "é", 900, 3}},
+                                     {{seed_count}},
+                                     {2, 100},
+                                     dhcp::site_prefix,
+                                     {1, 900}})};
 }
 
 void run_site_state_input(ByteView input) {
@@ -89,6 +95,23 @@ std::vector<Bytes> make_site_state_seeds() {
   return seeds;
 }
 
+void run_dhcp_input(ByteView input) {
+  PrefixDelegator delegator(dhcp::server_id, {}, TimePoint());
+  for (const uint8_t lease_length : std::array<uint8_t, 3>{60, 60, 64}) {
+    delegator.set_prefix(dhcp::site_prefix, lease_length);
+    STACKBOND_CHECK(delegator.handle_message(input, dhcp::router_address, TimePoint()).value_or(Bytes()).size() < 1232);
+    for (const PrefixLease& lease : delegator.get_record().leases) {
+      const uint64_t offset = lease.prefix.address.get_word(0) - dhcp::site_prefix.first_subnet;
+      STACKBOND_CHECK(lease.prefix.length == lease_length && offset > 0 && offset < 256);
+    }
+  }
+}
+
+std::vector<Bytes> make_dhcp_seeds() {
+  const IpPrefix prefix = make_ipv6_prefix(dhcp::site_prefix.first_subnet + 16, 60);
+  return {dhcp::make_message(dhcp::solicit, 1, {}), dhcp::make_message(dhcp::renew, 1, prefix)};
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> list_site_targets() {
@@ -99,11 +122,14 @@ std::vector<FuzzTarget> list_site_targets() {
   return {{"site_status", run_site_status_input, make_site_status_seeds},
           {"site_settings", [](ByteView input) { FuzzedRouter({}, {}).apply_settings(input); },
            [] {
-             return std::vector<Bytes>{encode_document(SiteSettings{seed_profile, {seed_count}})};
+             return std::vector<Bytes>{
+                 encode_document(SiteSettings{seed_profile, {seed_count}}),
+                 encode_document(SiteSettings{{}, {}, dhcp::site_prefix, SpeedStep{1, 0, true, 1000, 300}})};
            }},
           {"profile_text", run_profile_input,
            [] { return std::vector<Bytes>{Bytes(seed_profile.text.begin(), seed_profile.text.end())}; }},
-          {"site_state_files", run_site_state_input, make_site_state_seeds}};
+          {"site_state_files", run_site_state_input, make_site_state_seeds},
+          {"dhcp_request", run_dhcp_input, make_dhcp_seeds}};
 }
 
 }  // namespace stackbond

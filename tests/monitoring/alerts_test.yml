@@ -68,6 +68,18 @@ tests:
         eval_time: 8m
         exp_samples: [{labels: '{alertname="StackbondLedgerUnavailable"}', value: 1}]
 
+  - name: a carrier's outage is one alert, apart from the sites that are offline
+    interval: 30s
+    input_series:
+      - {series: 'stackbond_problem{code="carrier_outage", subject="Telco"}', values: 1x20}
+      - {series: 'stackbond_problem{code="sites_offline", subject="in south"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", subject!=""})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="StackbondCarrierOutage"}', value: 1}
+          - {labels: '{alertname="StackbondSitesOffline"}', value: 1}
+
   - name: a server that is stopped for maintenance raises no alert, and hides no other failed scrape
     interval: 30s
     input_series:

@@ -1,4 +1,4 @@
-#include "ctl/cli/subscriber_search.h"
+#include "api/subscriber_search.h"
 
 #include <gmock/gmock.h>
 

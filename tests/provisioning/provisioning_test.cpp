@@ -60,6 +60,53 @@ TEST_F(Provisioning, SpreadsSubscribersOverTheBlocksOfADividedPool) {
   EXPECT_THAT(list_pools(client_), ElementsAre(testing::Field(&PoolUsage::capacity, 4)));
 }
 
+TEST_F(Provisioning, AManualPoolServesOnlyItsNameAndADisabledOneNobodyNew) {
+  Pool business = make_pool("10.1.0.0/24");
+  business.settings = {"business", /*is_manual=*/true};
+  add_pool(client_, business);
+  add_pool(client_, make_pool("10.2.0.0/24"));
+  apply_changes(client_, {{.name = "a", .may_lack_key = true, .pool = "business"}});
+  EXPECT_THAT(add_names({"a", "b"}), ElementsAre("1 10.1.0.2 1", "2 10.2.0.2 1"));
+  change_pool(client_, parse_prefix("10.2.0.0/24"), {.is_disabled = true});
+  EXPECT_THAT(add_names({"b", "c"}), ElementsAre("2 10.2.0.2 1", "3 0.0.0.0 0"));
+  apply_changes(client_, {{.name = "b", .pool = "business"}, {.name = "a", .pool = "business"}});
+  EXPECT_THAT(add_names({"a", "b"}), ElementsAre("1 10.1.0.2 1", "2 10.1.0.3 1"));
+  EXPECT_THAT([&] { apply_changes(client_, {{.name = "c", .pool = "busines"}}); },
+              ThrowsMessage<std::exception>(HasSubstr("busines")));
+  change_pool(client_, business.ipv4_prefix, {.is_disabled = true});
+  EXPECT_THAT([&] { apply_changes(client_, {{.name = "c", .pool = "business"}}); },
+              ThrowsMessage<std::exception>(HasSubstr("business")));
+}
+
+TEST_F(Provisioning, ASubscriberHasThePrefixLengthOfItsPresentPool) {
+  Pool pool = make_pool("10.0.0.0/24", 1, "2001:db8::/54");
+  pool.ipv6_length = 56;
+  add_pool(client_, pool);
+  EXPECT_THAT(add_names({"a", "b", "c"}), ElementsAre("1 10.0.0.2 1", "2 10.0.0.3 1", "3 0.0.0.0 0"));
+  const auto read_prefix = [&] {
+    const ledger::BundleRecord record = find_subscriber(client_, "b")->record;
+    return std::pair(record.ipv6_prefix(), record.ipv6_prefix_length());
+  };
+  EXPECT_EQ(read_prefix(), std::pair(uint64_t{0x2001'0db8'0000'0300}, 56U));
+  add_pool(client_, make_pool("10.1.0.0/24", 1, "2001:db8:1::/56"));
+  apply_changes(client_, {{.name = "b", .ipv4_address = parse_ipv4_address("10.1.0.9")}});
+  EXPECT_EQ(read_prefix(), std::pair(uint64_t{0x2001'0db8'0001'0009}, 0U));
+}
+
+TEST_F(Provisioning, APoolWithoutProbeAddressesDependsOnAnOrdinaryOne) {
+  Pool pool = make_pool("10.0.0.0/30");
+  pool.uses_all_addresses = true;
+  EXPECT_THAT([&] { add_pool(client_, pool); }, ThrowsMessage<std::runtime_error>(HasSubstr("ordinary pool")));
+  Pool probe_pool = make_pool("10.1.0.0/30");
+  probe_pool.settings.is_manual = true;
+  add_pool(client_, probe_pool);
+  add_pool(client_, pool);
+  EXPECT_THAT(add_names({"a", "b", "c", "d"}),
+              ElementsAre("1 10.0.0.0 1", "2 10.0.0.1 1", "3 10.0.0.2 1", "4 10.0.0.3 1"));
+  EXPECT_THAT([&] { remove_pool(client_, probe_pool.ipv4_prefix); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("ordinary pool")));
+}
+
 TEST_F(Provisioning, SubscriberKeepsItsShardWhenItMovesToAnotherBlock) {
   add_pool(client_, {*IpPrefix::parse("10.0.0.0/24"), {}, {}, 2});
   add_names({"a"});

@@ -116,6 +116,38 @@ TEST_F(AuthorizationTest, ABlockSuspendsAndKeepsTheSettings) {
   }
 }
 
+TEST_F(AuthorizationTest, ASelectedBlockRestrictsAndARejectStillSuspends) {
+  options.restrict_on = {"Filter-Id=Delinquent"};
+  options.restrict_addresses = {parse_prefix("10.250.25.0/24")};
+  const auto read_state = [this] { return std::pair(read_record().is_restricted(), read_record().is_suspended()); };
+  for (const Attribute& block : {Attribute{"Filter-Id", "Delinquent"}, {"Framed-IP-Address", "10.250.25.7"}}) {
+    accept_farm({block, {"Framed-Pool", "expired"}});
+    EXPECT_EQ(read_state(), std::pair(true, false));
+    EXPECT_EQ(read_record().ipv4_address(), parse_ipv4_address("10.0.0.2"));
+    apply_answer({Code::access_reject});
+    EXPECT_TRUE(read_record().is_suspended());
+    accept_farm({block});
+    EXPECT_EQ(read_state(), std::pair(true, false));
+    accept_farm({});
+    EXPECT_EQ(read_state(), std::pair(false, false));
+  }
+  apply_changes(ledger, {{.name = "farm", .is_restricted = true}});
+  accept_farm({{"Mikrotik-Rate-Limit", "20M"}});
+  EXPECT_EQ(read_state(), std::pair(true, false));
+}
+
+TEST_F(AuthorizationTest, AFramedPoolMovesTheSubscriberOnce) {
+  add_pool(ledger, {.ipv4_prefix = parse_prefix("10.5.0.0/24"),
+                    .gateway_id = GatewayId{1},
+                    .settings = {"business", /*is_manual=*/true}});
+  for (const char* rate : {"1M", "2M"}) {
+    EXPECT_FALSE(accept_farm({{"Framed-Pool", "business"}, {"Mikrotik-Rate-Limit", rate}}).has_error);
+    EXPECT_EQ(read_record().ipv4_address(), parse_ipv4_address("10.5.0.2"));
+  }
+  EXPECT_TRUE(accept_farm({{"Framed-Pool", "unknown"}}).has_error);
+  EXPECT_EQ(read_record().ipv4_address(), parse_ipv4_address("10.5.0.2"));
+}
+
 TEST_F(AuthorizationTest, AnAddressOfAPoolBlocksNobody) {
   add_pool(ledger, {.ipv4_prefix = parse_prefix("10.250.25.0/24"), .gateway_id = GatewayId{1}});
   accept_farm({{"Framed-IP-Address", "10.250.25.7"}});

@@ -7,8 +7,11 @@
 
 #include <random>
 
+#include "base/host_prefix.h"
 #include "ctl/maintenance.h"
 #include "ledger/quota_counts.h"
+#include "ledger/site_log.h"
+#include "provisioning/api_tokens.h"
 #include "provisioning/profiles.h"
 #include "provisioning/record_editor.h"
 #include "tests/restore/reference_model.h"
@@ -19,6 +22,8 @@ namespace {
 
 constexpr int max_restore_count = 4;
 constexpr std::array candidate_pools{"100.64.0.0/29", "100.64.0.8/29", "100.64.0.0/28", "100.64.1.0/29"};
+// One for each of those. It has a /56 for each address.
+constexpr std::array candidate_ipv6_pools{"2001:db9::/53", "2001:db9:0:800::/53", "2001:db9::/52", "2001:db9:1::/53"};
 constexpr std::array candidate_prefixes{"203.0.113.0/28", "203.0.113.16/28", "203.0.113.0/27", "2001:db8::/48"};
 constexpr std::array candidate_profiles{"lte", "2"};
 
@@ -93,13 +98,19 @@ class RandomHistory {
   std::string describe_pool(const std::string& prefix) {
     std::string description;
     for (const Pool& pool : read_pools(ledger_.get_client())) {
-      if (pool.ipv4_prefix.to_string() == prefix) description += std::to_string(pool.shard_count);
+      if (pool.ipv4_prefix.to_string() == prefix) description += make_pool_record(pool).ShortDebugString();
     }
     return description;
   }
 
   void add_random_pool() {
-    add_pool(ledger_.get_client(), {parse_prefix(draw_element(candidate_pools)), {}, {}, 1U << draw_index(2)});
+    const size_t index = draw_index(candidate_pools.size());
+    Pool pool{parse_prefix(candidate_pools.at(index)), {}, {}, 1U << draw_index(2)};
+    if (draw_index(2) == 0) {
+      pool.ipv6_prefix = parse_prefix(candidate_ipv6_pools.at(index));
+      pool.ipv6_length = draw_index(3) == 0 ? 64 : 56;
+    }
+    add_pool(ledger_.get_client(), pool);
   }
 
   void add_subscriber() {
@@ -112,7 +123,7 @@ class RandomHistory {
     const ledger::BundleRecord record = ledger_.read_record(draw_element(state_.subscribers).first);
     if (record.is_removed()) return;
     SubscriberChange change{.name = record.name()};
-    switch (draw_index(13)) {
+    switch (draw_index(15)) {
       case 0:
         remove_subscriber(ledger_.get_client(), record.name());
         return;
@@ -147,6 +158,12 @@ class RandomHistory {
         change.labels[draw_index(2) == 0 ? "region" : "tier"] = std::string(draw_index(3), 'x');
         change.replaces_labels = draw_index(4) == 0;
         break;
+      case 12:
+        change.is_restricted = draw_index(2) == 0;
+        break;
+      case 13:
+        change.pool = "business";
+        break;
       default:
         toggle_coa(record, change);
     }
@@ -179,6 +196,7 @@ class RandomHistory {
       record.set_owner_id(1);
       const auto today = std::chrono::floor<std::chrono::days>(ledger_.now).time_since_epoch().count();
       merge_quota_counts({{"wan1", static_cast<uint32_t>(today), record.epoch(), 1000}}, ledger_.now, record);
+      log_outages(id, record);
       if (record.has_enrolment() && !record.enrolment().is_used() && draw_index(2) == 0) {
         complete_enrolment(record, to_byte_string(draw_key()));
         complete_settings({Setting::public_key, Setting::next_public_key, Setting::enrolment}, Setting::enrolment);
@@ -187,6 +205,17 @@ class RandomHistory {
         complete_settings({Setting::public_key, Setting::next_public_key}, Setting::next_public_key);
       }
     });
+  }
+
+  void log_outages(BundleId id, ledger::BundleRecord& record) {
+    SiteLogUpdate update{record.site_log()};
+    for (size_t count = draw_index(30); count > 0; --count) {
+      const ChannelFailure failure = count % 2 == 0 ? ChannelFailure::none : ChannelFailure::no_carrier;
+      apply_observation({.channels = {{"wan0", failure}}}, outage_time_ += 3600s, update);
+    }
+    *record.mutable_site_log() = update.log;
+    if (!update.chunk.outages().empty())
+      ledger_.get_store().apply_transaction({.writes = {make_chunk_write(id, update.chunk)}});
   }
 
   void change_group() {
@@ -200,7 +229,7 @@ class RandomHistory {
       ledger_.get_store().write_key(key, record.SerializeAsString());
       record_change(key);
     };
-    switch (draw_index(13)) {
+    switch (draw_index(19)) {
       case 0:
       case 1:
         return add_random_pool();
@@ -235,6 +264,18 @@ class RandomHistory {
       case 10:
       case 11:
         return change_profile();
+      case 12:
+      case 13:
+      case 14:
+        return change_pool(client, parse_prefix(draw_element(candidate_pools)),
+                           {draw_index(2) == 0 ? "business" : "", draw_index(4) == 0, draw_index(4) == 0});
+      case 15:
+      case 16:
+        add_api_token(client, name, ApiRole::provision);
+        return record_change(std::string(api_token_prefix) + name);
+      case 17:
+        remove_api_token(client, name);
+        return record_change(std::string(api_token_prefix) + name);
       default: {
         ledger::OutagePolicyRecord policy;
         policy.set_fallback_delay_s(command_count_);
@@ -310,7 +351,9 @@ class RandomHistory {
     check_values();
     check_indexes();
     check_epochs(restore);
-    check_quota_counts(restore);
+    check_site_reports(restore);
+    check_outage_chunks(restore);
+    check_prefix_lengths();
     restored_last_id_ = std::stoul(ledger_.get_store().read_key(std::string(last_id_key)).value);
     EXPECT_GE(restored_last_id_, state_.last_id);
     state_.last_id = restored_last_id_;
@@ -389,15 +432,15 @@ class RandomHistory {
     }
   }
 
-  // A count is no setting. It comes from the latest whole copy, and the site reports a higher one again.
-  void check_quota_counts(const MemoryRestore& restore) {
+  // Counts and outages are no settings. They come from the latest whole copy, and the site reports a higher count
+  // again.
+  void check_site_reports(const MemoryRestore& restore) {
     using Version = std::pair<uint64_t, uint32_t>;
-    std::map<BundleId, std::pair<Version, std::vector<QuotaCount>>> latest_counts;
+    std::map<BundleId, std::pair<Version, ledger::BundleRecord>> latest_copies;
     const auto add_copy = [&](BundleId id, const GroupCopy& source, const std::string& value) {
       const auto record = parse_ledger_record<ledger::BundleRecord>({.value = value});
       const Version version{source.parse_lineage().generation(), record.epoch()};
-      if (!record.name().empty() && version >= latest_counts[id].first)
-        latest_counts[id] = {version, list_quota_counts(record)};
+      if (!record.name().empty() && version >= latest_copies[id].first) latest_copies[id] = {version, record};
     };
     for (const LedgerCopy& copy : restore.ledgers) {
       GroupCopy source;
@@ -411,12 +454,45 @@ class RandomHistory {
       for (const management::CachedRecord& cached : page.records())
         add_copy(BundleId{cached.bundle_id()}, source, cached.revision() != 0 ? cached.record() : cached.notice());
     }
-    for (const auto& [id, latest] : latest_counts) EXPECT_EQ(list_quota_counts(ledger_.read_record(id)), latest.second);
+    for (const auto& [id, latest] : latest_copies) {
+      const ledger::BundleRecord record = ledger_.read_record(id);
+      EXPECT_EQ(list_quota_counts(record), list_quota_counts(latest.second));
+      EXPECT_EQ(record.site_log().SerializeAsString(), latest.second.site_log().SerializeAsString());
+    }
+  }
+
+  void check_outage_chunks(const MemoryRestore& restore) {
+    for (const LedgerCopy& copy : restore.ledgers) {
+      for (const KeyValue& entry : copy.entries) {
+        if (!entry.key.starts_with(outage_prefix)) continue;
+        EXPECT_EQ(ledger_.get_store().read_key(entry.key).value, entry.value);
+      }
+    }
+  }
+
+  // A /56 that a pool divides in another way would cover the prefixes of other subscribers.
+  void check_prefix_lengths() {
+    std::vector<PrefixRange> ranges;
+    for (const auto& [id, record] : ledger_.get_client().list_bundles()) {
+      if (record.ipv6_prefix() == 0) continue;
+      const auto length = static_cast<uint8_t>(record.ipv6_prefix_length() != 0 ? record.ipv6_prefix_length() : 64);
+      const PrefixRange range(make_ipv6_prefix(record.ipv6_prefix(), length));
+      for (const PrefixRange& other : ranges) EXPECT_FALSE(range.overlaps(other)) << "subscriber " << to_underlying(id);
+      ranges.push_back(range);
+      for (const Pool& pool : read_pools(ledger_.get_client())) {
+        for (const PoolBlock& block : list_blocks(pool)) {
+          const uint32_t offset = record.ipv4_address() - block.ipv4_prefix.address.to_ipv4();
+          if (!block.contains(record.ipv4_address()) || block.get_addresses(offset) != get_addresses(record)) continue;
+          EXPECT_EQ(length, pool.ipv6_length) << "subscriber " << to_underlying(id);
+        }
+      }
+    }
   }
 
   std::mt19937_64 random_;
   TestLedger ledger_;
   model::State state_;
+  WallTime outage_time_ = ledger_.now;
   int command_count_ = 0;
   int completion_count_ = 0;
   uint32_t restored_last_id_ = 0;

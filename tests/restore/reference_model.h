@@ -23,9 +23,9 @@ using SubscriberState = std::map<Setting, Version>;
 // What the ledger or one copy of it knows.
 struct State {
   std::map<BundleId, SubscriberState> subscribers;
-  // Servers, gateways, drains, profiles and the outage policy by key. The value of a deleted one is empty.
+  // Servers, gateways, drains, profiles, API tokens and the outage policy by key. A deleted one's value is empty.
   std::map<std::string, Version> group;
-  // The number of shards by IPv4 prefix, or an empty value after the pool's removal.
+  // The settings by IPv4 prefix, or an empty value after the pool's removal.
   std::map<std::string, Version> pools;
   // No identifier up to this one may be given out.
   uint32_t last_id = 0;

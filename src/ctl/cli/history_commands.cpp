@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "operations/provisioning_commands.h"
 #include "operations/subscriber_usage.h"
 #include "provisioning/clock_query.h"
 #include "provisioning/history.h"
@@ -90,13 +91,7 @@ Report run_history_list(LedgerClient& client, const std::string& name, std::opti
   Json& rows = report.json["changes"] = Json::array();
   for (const provisioning::AuditRecord& record : read_audit_log(client, name)) {
     if (start_time && to_wall_time(record.time()) < *start_time) continue;
-    const bool has_subscriber = record.subscriber_id() != 0;
-    rows.push_back({{"time", format_wall_time(to_wall_time(record.time()))},
-                    {"actor", record.actor()},
-                    {"action", record.action()},
-                    {"name", has_subscriber ? Json(record.subscriber_name()) : Json()},
-                    {"id", has_subscriber ? Json(record.subscriber_id()) : Json()},
-                    {"details", fmt::format("{}", fmt::join(record.details(), " "))}});
+    rows.push_back(describe_audit_record(record));
   }
   report.text = format_table(rows, {"time", "actor", "action", "name", "id", "details"});
   return report;

@@ -3,10 +3,10 @@
 #include <absl/time/clock.h>
 #include <unistd.h>
 
+#include "api/web_service.h"
 #include "ctl/cli/config_check.h"
 #include "ctl/cli/show_commands.h"
 #include "ctl/cli/subscriber_arguments.h"
-#include "ctl/cli/web_command.h"
 #include "net/signals.h"
 #include "operations/capture_command.h"
 #include "operations/channel_history.h"
@@ -27,7 +27,7 @@ struct Arguments {
   bool is_once = false;
   CaptureOptions capture;
   std::string listen_address = "127.0.0.1:4706";
-  std::string token_file;
+  WebOptions web;
   std::string path;
   std::string kind;
 };
@@ -109,14 +109,26 @@ void add_capture_command(CLI::App& app, const CommandHost& host, const SharedArg
 
 void add_web_command(CLI::App& app, const CommandHost& host, const SharedArguments& arguments) {
   CLI::App* web =
-      host.add_command(app, "web", "Serve a read-only web page, and the group's health for Prometheus", [=] {
+      host.add_command(app, "web", "Serve the HTTP API, the web page, and the group's health for Prometheus", [=] {
         const std::optional<SocketAddress> address = SocketAddress::parse(arguments->listen_address);
         if (!address) throw std::invalid_argument("--listen: expected ADDRESS:PORT, got " + arguments->listen_address);
+        arguments->web.address = *address;
         const FileDescriptor signals = open_termination_signals();
-        return run_web(host.connect_to_group, make_http_options(*address, arguments->token_file), signals.get());
+        run_web_service(host.connect_to_group, arguments->web, signals.get());
+        return Report{Json::object()};
       });
+  WebOptions& options = arguments->web;
   web->add_option("--listen", arguments->listen_address, "ADDRESS:PORT")->capture_default_str();
-  web->add_option("--token-file", arguments->token_file, "Holds the password; required unless the address is loopback");
+  CLI::Option* certificate =
+      web->add_option("--tls-certificate", options.tls.certificate_file, "Serve HTTPS with this chain in PEM form");
+  certificate->needs(web->add_option("--tls-key", options.tls.key_file, "Its private key")->needs(certificate));
+  CLI::Option* token_file =
+      web->add_option("--token-file", options.token_file, "Holds a password with the role read, as for Prometheus");
+  CLI::Option* api = web->add_option("--api", options.api_url,
+                                     "Serve only the page, with the API at this URL; needs no configuration");
+  api->excludes(token_file);
+  web->add_option("--api-ca-file", options.api_ca_file, "Verifies that API, instead of the system's authorities")
+      ->needs(api);
 }
 
 void add_config_commands(CLI::App& app, const CommandHost& host, const SharedArguments& arguments) {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "operations/provisioning_commands.h"
 #include "operations/site_description.h"
 #include "operations/subscriber_commands.h"
 #include "provisioning/profiles.h"
@@ -14,10 +15,6 @@ struct ProfileArguments {
   std::string state;
   size_t max_site_count = 50;
 };
-
-Json describe_profile(const SiteProfile& profile) {
-  return {{"name", profile.name}, {"version", profile.version}, {"text", profile.text}};
-}
 
 Report run_profile_set(const CommandHost& host, ProfileChange change) {
   change.text = read_input_file(change.origin).str();

@@ -46,8 +46,13 @@ function arrangeRows(body, rows) {
 // across updates. While the pointer is over the table, no row moves, and one that is gone is marked as stale.
 export function updateTable(id, rows, columns, getKey) {
   const table = getElement(id);
-  const createRow = (tag, getContent) =>
-    createElement("tr", "", ...columns.map(column => createElement(tag, column.className ?? "", getContent(column))));
+  // A narrow screen shows each title in its cells.
+  const createRow = (tag, getContent) => createElement("tr", "", ...columns.map(column => {
+    const cell = createElement(tag, column.className ?? "", getContent(column));
+    cell.dataset.title = column.title;
+    cell.classList.toggle("empty", cell.textContent === "–" || cell.textContent === "");
+    return cell;
+  }));
   updateChildren(table.createTHead(), createRow("th", column => column.title));
   const body = table.tBodies[0] ?? table.createTBody();
   const unusedRows = new Map([...body.rows].map(element => [element.dataset.key, element]));

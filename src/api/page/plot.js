@@ -2,8 +2,9 @@
 // and a value. A null value is a gap.
 
 const HEIGHT = 170;
-const MARGIN = {left: 48, right: 34, top: 8, bottom: 22};
+const MARGIN = {left: 48, right: 40, top: 8, bottom: 22};
 const TICK_COUNT = 4;
+const MIN_WIDE_PLOT_WIDTH = 520;
 const LIVE_WINDOW_MS = 60_000;
 // A live line is broken where samples are further apart.
 const MAX_LIVE_GAP_MS = 5_000;
@@ -47,8 +48,9 @@ export function drawPlot(container, allSeries, {startTime, endTime, formatTime, 
                createSvgElement("text", {x: MARGIN.left - 8, y: y + 4, "text-anchor": "end"},
                                 (index * step).toLocaleString("en")));
   }
-  for (let index = 0; index <= TICK_COUNT; ++index) {
-    const time = startTime + index / TICK_COUNT * (endTime - startTime);
+  const timeTickCount = width < MIN_WIDE_PLOT_WIDTH ? TICK_COUNT / 2 : TICK_COUNT;
+  for (let index = 0; index <= timeTickCount; ++index) {
+    const time = startTime + index / timeTickCount * (endTime - startTime);
     svg.append(createSvgElement("text", {x: scaleTime(time), y: HEIGHT - 5, "text-anchor": "middle"}, formatTime(time)));
   }
   const legend = Object.assign(document.createElement("div"), {className: "legend"});

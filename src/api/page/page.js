@@ -1,11 +1,21 @@
 import {createElement, getElement, updateChildren, updateTable} from "./dom.js";
-import {Feed} from "./feed.js";
+import {Feed, fetchJson} from "./feed.js";
+import {STATE_COLUMN, SUBSCRIBER_COLUMN, countColumn, createLink, createState, formatAge, formatNumber, formatRate, formatSince,
+        formatTime, numberColumn, textColumn} from "./format.js";
 import {LivePlot, drawPlot} from "./plot.js";
+import {LIST_STATES, PAGE_SIZE, renderCarriers, renderList, renderOutages, renderSpeedTest} from "./sites.js";
 
 const GROUP_INTERVAL_MS = 2000;
 const BUNDLE_INTERVAL_MS = 1000;
 const HISTORY_INTERVAL_MS = 60_000;
+const LIST_INTERVAL_MS = 3000;
 const SEARCH_DELAY_MS = 150;
+const RANGE_HOURS = {"1h": 1, "24h": 24, "7d": 7 * 24, "30d": 30 * 24};
+const FILTER_KEYS = ["state", "kind", "carrier", "label"];
+// The page's link has the value of each of these fields, by key.
+const FIELD_IDS = {search: "search", range: "history-range", ...Object.fromEntries(FILTER_KEYS.map(key => [key, `filter-${key}`]))};
+// The failure of one of these feeds appears in its own list, and not at the top of the page.
+const FAILURE_LIST_IDS = {"history-view": "history-failure", "event-view": "event-failure", "list-view": "list-failure"};
 const CHANNEL_PLOT_KEYS = ["down_mbps", "up_mbps", "rtt_ms", "loss_percent"];
 const HISTORY_PLOT_KEYS = ["up_percent", "rate_mbps", ...CHANNEL_PLOT_KEYS];
 
@@ -14,22 +24,6 @@ const feeds = new Map();
 let health = null;
 // Of the bundle that is shown.
 let currentChannels = [];
-
-function formatNumber(value, digitCount = 0) {
-  return value?.toLocaleString("en", {minimumFractionDigits: digitCount, maximumFractionDigits: digitCount}) ?? "–";
-}
-
-function formatRate(mbps) {
-  if (mbps === undefined || mbps === null) return "unknown";
-  return mbps >= 1000 ? `${formatNumber(mbps / 1000, 2)} Gbit/s` : `${formatNumber(mbps, 1)} Mbit/s`;
-}
-
-function formatAge(seconds) {
-  if (seconds < 120) return `${formatNumber(seconds)} s ago`;
-  return seconds < 7200 ? `${formatNumber(seconds / 60)} min ago` : `${formatNumber(seconds / 3600)} h ago`;
-}
-
-const createState = state => createElement("span", `state ${state}`, state.replaceAll("_", " "));
 
 function createOwnershipBar(server) {
   if (server.bundles === null) return "–";
@@ -50,16 +44,9 @@ function markAsFromLedger(element) {
   return element;
 }
 
-const textColumn = (title, key) => ({title, render: row => row[key] ?? "–"});
-const countColumn = (title, key) => ({title, className: "number", render: row => formatNumber(row[key]?.length)});
-const numberColumn = (title, key, digitCount) => ({title, className: "number", render: row => formatNumber(row[key], digitCount)});
-const STATE_COLUMN = {title: "State", render: row => createState(row.state)};
 const LEDGER_STATE_COLUMN = {...STATE_COLUMN, className: "from-ledger"};
+const NAME_COLUMN = {...textColumn("Name", "name"), className: "title"};
 const OWNER_COLUMN = {...textColumn("Owner", "owner"), className: "from-ledger"};
-const SUBSCRIBER_COLUMN = {
-  title: "Subscriber",
-  render: row => Object.assign(createElement("a", "", row.name ?? row.id), {href: `#bundle=${row.id}`}),
-};
 // A channel that has never been full has no estimate.
 const CAPACITY_COLUMN = {title: "Last down capacity Mbit/s", className: "number", render: row => formatNumber(row.rate_mbps || null, 1)};
 const RATE_COLUMNS = [numberColumn("Down Mbit/s", "down_mbps", 1), numberColumn("Up Mbit/s", "up_mbps", 1)];
@@ -77,10 +64,12 @@ function renderWarnings() {
   for (const [id, feed] of feeds) {
     const failure = feed.getFailure();
     getElement(id).classList.toggle("stale", failure !== null);
-    if (failure !== null && id !== "history-view") failures.push(failure);
+    if (failure !== null && !(id in FAILURE_LIST_IDS)) failures.push(failure);
   }
-  const historyFailure = feeds.get("history-view")?.getFailure();
-  updateList("history-failure", historyFailure ? [{message: historyFailure.cause}] : []);
+  for (const [id, listId] of Object.entries(FAILURE_LIST_IDS)) {
+    const failure = feeds.get(id)?.getFailure();
+    updateList(listId, failure ? [{message: failure.cause}] : []);
+  }
   if (failures.length > 0) {
     const ages = failures.map(failure => failure.ageS).filter(age => age !== null);
     const ageText = ages.length > 0 ? ` The grey figures are from ${formatAge(Math.max(...ages))}.` : "";
@@ -94,10 +83,19 @@ function renderWarnings() {
   updateList("freshness", items);
 }
 
+function createOutageLink({subject, carrier, kind, interface: name, region, since, down, sites}) {
+  const filter = carrier || kind || name ? {view: "channels", state: "down", carrier: carrier ?? "", kind: kind ?? ""} : {view: "sites", state: "offline"};
+  return createLink({...filter, label: region === null ? "" : `region=${region}`},
+                    `Outage${subject && `: ${subject}`}, at ${formatNumber(down)} of ${formatNumber(sites)} sites since about ${formatTime(since)}`);
+}
+
 function renderHealth(newHealth) {
   health = newHealth;
   const {bundles, capacity, servers, gateways, shards, ledger} = health;
-  updateList("problems", health.problems.map(({severity, message}) => ({className: severity, message})));
+  const problems = health.problems.filter(({code}) => code !== "carrier_outage" && code !== "sites_offline");
+  updateList("problems", problems.map(({severity, message}) => ({className: severity, message})));
+  updateList("common-outages", (health.common_outages ?? []).map(outage => ({className: "critical", message: createOutageLink(outage)})));
+  renderCarriers(health.carriers ?? []);
   const ledgerTile = createTile("Ledger members", `${ledger.ready} of ${ledger.total}`, `${ledger.tolerated_failures} more may fail`);
   // Without any answer from the ledger, the group is unknown.
   if (bundles === undefined) {
@@ -107,7 +105,7 @@ function renderHealth(newHealth) {
   const otherStates = [...["unknown", "disconnected"].filter(state => bundles[state] > 0), "orphaned", "offline"];
   const groupTiles = [
     createTile("Active bundles", bundles.active === 0 && bundles.unknown > 0 ? "unknown" : formatNumber(bundles.active),
-               otherStates.map(state => `${formatNumber(bundles[state])} ${state}`).join(", ")),
+               createLink({view: "sites", state: "offline"}, otherStates.map(state => `${formatNumber(bundles[state])} ${state}`).join(", "))),
     createTile("Spare capacity", formatNumber(capacity.spare_bundles), "further bundles"),
     createTile("Servers ready", `${servers.ready} of ${servers.total}`, `${capacity.tolerated_server_failures} more may fail`),
     createTile("Gateways ready", `${gateways.ready} of ${gateways.total}`, `${shards.served} of ${shards.total} shards served`)];
@@ -124,11 +122,11 @@ function renderOverview(overview, plot) {
                coverage ?? `${formatNumber(total.dropped_pps)} dropped in queues`));
   plot.addSamples([{index: 0, label: "downstream", value: total.down_mbps}, {index: 1, label: "upstream", value: total.up_mbps}]);
   updateTable("servers", overview.servers, [
-    textColumn("Name", "name"), LEDGER_STATE_COLUMN, {title: "Owned bundles", render: createOwnershipBar},
+    NAME_COLUMN, LEDGER_STATE_COLUMN, {title: "Owned bundles", className: "wide", render: createOwnershipBar},
     numberColumn("Channels", "channels"), numberColumn("Load %", "utilization_percent"), ...RATE_COLUMNS], getId);
   updateTable("busiest", overview.bundles, [SUBSCRIBER_COLUMN, OWNER_COLUMN, ...RATE_COLUMNS], getId);
   updateTable("gateways", overview.gateways, [
-    textColumn("Name", "name"), STATE_COLUMN, countColumn("Shards", "shards"),
+    NAME_COLUMN, STATE_COLUMN, countColumn("Shards", "shards"),
     {...countColumn("Standby for", "standby_for"), className: "number from-ledger"}, numberColumn("Bundles", "bundles")], getId);
 }
 
@@ -143,6 +141,7 @@ function formatBids(change) {
   return change.bids.map(bid => `${bid.server} ${bid.seed}/${formatNumber(bid.headroom_percent, 1)}%`).join(", ") || "–";
 }
 
+const formatBytes = bytes => bytes === undefined ? "unknown" : `${formatNumber(bytes / 1e9, 2)} GB`;
 const formatChannel = channel => channel.interface ?? `channel ${channel.index}`;
 
 function renderBundle(bundle, plots) {
@@ -150,24 +149,35 @@ function renderBundle(bundle, plots) {
   // A plan is a whole number of kbit/s.
   const formatPlan = mbps => createElement(
     "span", "from-ledger", mbps === null ? "no rate plan" : `plan: ${mbps.toLocaleString("en", {maximumFractionDigits: 3})} Mbit/s`);
-  updateChildren(getElement("bundle-title"), bundle.name, createElement("span", "from-ledger", createState(bundle.state)));
-  updateChildren(getElement("bundle-summary"), [`id ${bundle.id}`, bundle.address, bundle.ipv6_prefix].filter(Boolean).join(" · "));
+  updateChildren(getElement("bundle-title"), bundle.name, createElement("span", "from-ledger", createState(bundle.state)),
+                 bundle.restricted ? createElement("span", "from-ledger", createState("restricted")) : "");
+  getElement("offline-since").hidden = bundle.offline_since === null;
+  updateChildren(getElement("offline-since"), `Offline since ${formatSince(bundle.offline_since)}`);
+  updateChildren(getElement("bundle-summary"), [
+    `id ${bundle.id}`, bundle.address, bundle.ipv6_prefix, bundle.agent_version && `agent ${bundle.agent_version}`,
+    bundle.profile && `profile ${bundle.profile}: ${bundle.profile_state}`,
+    ...Object.entries(bundle.labels).map(([key, value]) => `${key}=${value}`)].filter(Boolean).join(" · "));
   updateList("diagnosis", bundle.diagnosis);
   updateChildren(getElement("bundle-tiles"),
     createTile("Downstream", formatRate(bundle.traffic?.down_mbps), formatPlan(bundle.rate_plan.down_mbps)),
     createTile("Upstream", formatRate(bundle.traffic?.up_mbps), formatPlan(bundle.rate_plan.up_mbps)),
     markAsFromLedger(createTile("Owner", bundle.owner ?? "–", `epoch ${bundle.epoch}, through ${bundle.gateway ?? "no gateway"}`)),
-    createLossTile("Packets lost down", bundle.down), createLossTile("Packets lost up", bundle.up));
+    createLossTile("Packets lost down", bundle.down), createLossTile("Packets lost up", bundle.up),
+    createTile("Usage down", formatBytes(bundle.down?.delivered_bytes), `${formatBytes(bundle.up?.delivered_bytes)} up, since it was added`),
+    ...bundle.data_caps.map(cap => createTile(`Data cap of ${cap.interface}`, formatBytes(cap.used_bytes),
+                                              `of ${formatBytes(cap.quota_bytes)}, ${cap.state.replaceAll("_", " ")}`)));
+  getElement("live-view").hidden = bundle.channels.length === 0;
   for (const [key, plot] of plots) {
     plot.addSamples(bundle.channels.map(channel =>
       ({index: channel.index, label: formatChannel(channel), value: channel.state === "up" ? channel[key] : null})));
   }
   updateTable("channels", bundle.channels, [
-    {title: "Channel", render: channel => createElement("b", `series-${channel.index}`, `● ${formatChannel(channel)}`)}, STATE_COLUMN,
+    {title: "Channel", className: "title", render: channel => createElement("b", `series-${channel.index}`, `● ${formatChannel(channel)}`)}, STATE_COLUMN,
     textColumn("Transport", "transport"),
     textColumn("Policy", "policy"), textColumn("Enters at", "server"), textColumn("Return path", "return_path"),
     textColumn("Site address", "site_address"), numberColumn("RTT ms", "rtt_ms", 1), numberColumn("Down loss %", "loss_percent", 1),
-    CAPACITY_COLUMN, ...RATE_COLUMNS], channel => channel.index);
+    CAPACITY_COLUMN, ...RATE_COLUMNS, {title: "Carrier", className: "text", render: channel => [channel.carrier, channel.kind].filter(Boolean).join(" ") || "–"}],
+    channel => channel.index);
   updateTable("epochs", bundle.epochs, [
     textColumn("Epoch", "epoch"), {title: "Time", render: change => formatAge(change.age_s)}, textColumn("Reason", "reason"),
     textColumn("From", "previous_owner"), textColumn("To", "owner"), {title: "Best bids (seed/headroom)", render: formatBids}],
@@ -181,9 +191,7 @@ function renderBundle(bundle, plots) {
 function renderHistory({times, step_s: stepS, channels}) {
   const emptyText = channels.length === 0 ? " There is no data: the bundle had no owner, or Prometheus did not scrape it." : "";
   updateChildren(getElement("history-summary"), `Each point is the mean over ${stepS / 60} min.${emptyText}`);
-  const axis = {
-    startTime: 1000 * (times[0] - stepS), endTime: 1000 * times.at(-1),
-    formatTime: time => new Date(time).toLocaleString("en-GB", {day: "numeric", month: "short", hour: "2-digit", minute: "2-digit"})};
+  const axis = {startTime: 1000 * (times[0] - stepS), endTime: 1000 * times.at(-1), formatTime};
   for (const key of HISTORY_PLOT_KEYS) {
     drawPlot(getElement(`${key}-history`), channels.map(channel => ({
       index: channel.index,
@@ -219,51 +227,123 @@ function closeView(id) {
   getElement(id).hidden = true;
 }
 
-const getBundleId = () => new URLSearchParams(location.hash.slice(1)).get("bundle");
+const getParameters = () => new URLSearchParams(location.hash.slice(1));
+
+// An empty value removes its key. The browser's history gets no further entry.
+function storeParameters(values) {
+  const parameters = getParameters();
+  for (const [key, value] of Object.entries(values)) value ? parameters.set(key, value) : parameters.delete(key);
+  history.replaceState(null, "", location.href.split("#")[0] + `#${parameters}`);
+}
+
+// The fields have local times, and the link has UTC. toJSON() gives null for a time that Date cannot represent, and the
+// server then names the invalid text.
+const readTimeField = id => getElement(id).value && (new Date(getElement(id).value).toJSON() ?? getElement(id).value);
+
+function writeTimeField(id, text) {
+  const time = new Date(text ?? NaN);
+  getElement(id).value = new Date(time - 60_000 * time.getTimezoneOffset()).toJSON()?.slice(0, 16) ?? "";
+}
+
+function getOutagePeriod(parameters) {
+  const [startTime, endTime] = [Date.parse(parameters.get("from")), Date.parse(parameters.get("to")) || Date.now()];
+  if (parameters.get("range") === "custom" && startTime < endTime) return {startTime, endTime};
+  return {startTime: Date.now() - 3_600_000 * (RANGE_HOURS[parameters.get("range")] ?? RANGE_HOURS["30d"]), endTime: Date.now()};
+}
+
+const getSitePath = () => `v1/sites/${encodeURIComponent(getParameters().get("bundle"))}`;
 
 function showHistory() {
+  const parameters = getParameters();
   closeView("history-view");
-  const range = getElement("history-range").value;
+  const range = parameters.get("range");
   getElement("custom-range").hidden = range !== "custom";
-  // toJSON() gives null for a time that Date cannot represent. The server then names the invalid text.
-  const readTime = id => getElement(id).value && (new Date(getElement(id).value).toJSON() ?? getElement(id).value);
-  const [from, to] = range === "custom" ? [readTime("history-from"), readTime("history-to") || "now"] : [range, "now"];
-  if (from === "") return;
-  startFeed("history-view", `api/history?${new URLSearchParams({id: getBundleId(), from, to})}`, HISTORY_INTERVAL_MS, renderHistory);
+  startFeed("event-view", `${getSitePath()}/events`, LIST_INTERVAL_MS, ({events}) =>
+    renderOutages(events, currentChannels.map(channel => channel.interface).filter(Boolean), getOutagePeriod(parameters)));
+  const [from, to] = range === "custom" ? [parameters.get("from"), parameters.get("to") ?? "now"] : [range, "now"];
+  if (from) startFeed("history-view", `${getSitePath()}/history?${new URLSearchParams({from, to})}`, HISTORY_INTERVAL_MS, renderHistory);
 }
 
-function showCurrentView() {
-  getElement("search").value = "";
-  for (const id of ["search-view", "group-view", "bundle-view"]) closeView(id);
-  getElement("history-range").value = "";
-  showHistory();
-  const bundleId = getBundleId();
-  getElement("health-tiles").hidden = bundleId !== null;
-  if (bundleId === null) {
-    const plot = new LivePlot(getElement("throughput-plot"));
-    startFeed("group-view", "api/overview", GROUP_INTERVAL_MS, data => renderOverview(data, plot));
-  } else {
-    const plots = CHANNEL_PLOT_KEYS.map(key => [key, new LivePlot(getElement(`${key}-plot`))]);
-    startFeed("bundle-view", `api/bundle?id=${encodeURIComponent(bundleId)}`, BUNDLE_INTERVAL_MS,
-              data => renderBundle(data, plots));
-  }
+function showList(delayMs) {
+  const parameters = getParameters();
+  const query = [...FILTER_KEYS, "offset"].map(key => [key, parameters.get(key)]).filter(([, value]) => value);
+  let isFirstResult = true;
+  startFeed("list-view", `v1/${parameters.get("view")}?${new URLSearchParams([...query, ["limit", PAGE_SIZE]])}`, LIST_INTERVAL_MS, result => {
+    // The rows of another filter must not stay, even under the pointer.
+    if (isFirstResult) getElement("list").replaceChildren();
+    isFirstResult = false;
+    renderList(parameters, result);
+  }, delayMs);
 }
 
-function searchSubscribers() {
-  const text = getElement("search").value.trim();
+function showSearch() {
+  const text = (getParameters().get("search") ?? "").trim();
   if (text === "") return closeView("search-view");
   let isFirstResult = true;
-  startFeed("search-view", `api/search?text=${encodeURIComponent(text)}`, GROUP_INTERVAL_MS, result => {
-    // The rows of another text must not stay, even under the pointer.
+  startFeed("search-view", `v1/search?text=${encodeURIComponent(text)}`, GROUP_INTERVAL_MS, result => {
     if (isFirstResult) getElement("search-results").replaceChildren();
     isFirstResult = false;
     renderSearch(text, result);
   }, SEARCH_DELAY_MS);
 }
 
-getElement("search").addEventListener("input", searchSubscribers);
-getElement("history-form").addEventListener("change", showHistory);
+function showCurrentView() {
+  const parameters = getParameters();
+  const listView = Object.keys(LIST_STATES).find(name => name === parameters.get("view"));
+  const view = parameters.has("bundle") ? "bundle" : listView ?? "group";
+  for (const id of ["search-view", "group-view", "list-view", "bundle-view", "event-view", "history-view"]) closeView(id);
+  for (const link of document.querySelectorAll("nav a")) link.classList.toggle("current", link.dataset.view === view);
+  getElement("health-tiles").hidden = view !== "group";
+  getElement("list-filter").hidden = view !== listView;
+  getElement("filter-state").replaceChildren(new Option("Any", ""), ...(LIST_STATES[listView] ?? []).map(state => new Option(state)));
+  for (const [key, id] of Object.entries(FIELD_IDS)) getElement(id).value = parameters.get(key) ?? "";
+  for (const key of ["from", "to"]) writeTimeField(`history-${key}`, parameters.get(key));
+  showSearch();
+  if (view === "group") {
+    const plot = new LivePlot(getElement("throughput-plot"));
+    startFeed("group-view", "v1/overview", GROUP_INTERVAL_MS, data => renderOverview(data, plot));
+  } else if (view === "bundle") {
+    currentChannels = [];
+    for (const id of ["speeds", "speed-status"]) getElement(id).replaceChildren();
+    const plots = CHANNEL_PLOT_KEYS.map(key => [key, new LivePlot(getElement(`${key}-plot`))]);
+    startFeed("bundle-view", getSitePath(), BUNDLE_INTERVAL_MS, data => renderBundle(data, plots));
+    showHistory();
+  } else {
+    showList();
+  }
+}
+
+async function runSpeedTest() {
+  const [button, name] = [getElement("speed-button"), getElement("bundle-title").firstChild.data];
+  const sitePath = getSitePath();
+  button.disabled = true;
+  updateChildren(getElement("speed-status"), "Testing. This takes about 10 s for each channel.");
+  try {
+    const result = await fetchJson(`v1/subscribers/${encodeURIComponent(name)}/speed-test`,
+                                   {method: "POST", headers: {"Content-Type": "application/json"}, body: "{}"});
+    if (getSitePath() === sitePath) renderSpeedTest(result);
+  } catch (error) {
+    if (getSitePath() === sitePath) updateChildren(getElement("speed-status"), `The test has failed: ${error.message}`);
+  } finally {
+    button.disabled = false;
+  }
+}
+
+getElement("search").addEventListener("input", () => {
+  storeParameters({search: getElement("search").value});
+  showSearch();
+});
+getElement("list-filter").addEventListener("input", () => {
+  storeParameters({offset: "", ...Object.fromEntries(FILTER_KEYS.map(key => [key, getElement(FIELD_IDS[key]).value.trim()]))});
+  showList(SEARCH_DELAY_MS);
+});
+getElement("history-form").addEventListener("change", () => {
+  const range = getElement("history-range").value;
+  storeParameters({range, from: range === "custom" && readTimeField("history-from"), to: range === "custom" && readTimeField("history-to")});
+  showHistory();
+});
+getElement("speed-button").addEventListener("click", runSpeedTest);
 addEventListener("hashchange", showCurrentView);
-startFeed("health-view", "api/health", GROUP_INTERVAL_MS, renderHealth);
+startFeed("health-view", "v1/status", GROUP_INTERVAL_MS, renderHealth);
 setInterval(renderWarnings, 500);
 showCurrentView();

@@ -6,10 +6,10 @@ const FETCH_TIMEOUT_MS = 15_000;
 
 const sleep = milliseconds => new Promise(resolve => setTimeout(resolve, milliseconds));
 
-async function fetchJson(path, signal) {
+export async function fetchJson(path, options) {
   // A page address with a user and a password is not a valid base for fetch().
-  const response = await fetch(new URL(path, location.origin + location.pathname), {signal});
-  if (!response.ok) throw new Error(await response.text());
+  const response = await fetch(new URL(path, location.origin + location.pathname), options);
+  if (!response.ok) throw new Error((await response.json().catch(() => null))?.error ?? `HTTP status ${response.status}`);
   return response.json();
 }
 
@@ -44,7 +44,7 @@ export class Feed {
       const controller = this.#controller = new AbortController();
       const timer = setTimeout(() => controller.abort(), FETCH_TIMEOUT_MS);
       try {
-        const data = await fetchJson(path, controller.signal);
+        const data = await fetchJson(path, {signal: controller.signal});
         if (this.#isStopped) return;
         render(data);
         this.#updateTime = performance.now();

@@ -1,0 +1,127 @@
+// The operations on the whole group, its sites and its profiles.
+
+#include "api/assets.h"
+#include "api/request_body.h"
+#include "api/routes.h"
+#include "monitoring/metric_list.h"
+#include "operations/group_health.h"
+#include "operations/provisioning_commands.h"
+#include "operations/subscriber_usage.h"
+#include "provisioning/profiles.h"
+
+namespace stackbond::ctl {
+namespace {
+
+std::string get_required_parameter(const ApiCall& call, const std::string& name) {
+  std::optional<std::string> value = call.find_parameter(name);
+  if (!value) throw std::invalid_argument("expected the query parameter " + name);
+  return *std::move(value);
+}
+
+ApiResponse handle_metrics(const ApiCall& call) {
+  return {200, format_health_metrics(call.backend.monitor.get_health()), metrics_content_type};
+}
+
+ApiResponse handle_description(const ApiCall& /*call*/) { return find_asset("openapi.json").value(); }
+ApiResponse handle_status(const ApiCall& call) { return make_json_response(call.backend.monitor.get_health()); }
+ApiResponse handle_overview(const ApiCall& call) { return make_json_response(call.backend.monitor.get_overview()); }
+
+ApiResponse handle_search(const ApiCall& call) {
+  return make_json_response(call.backend.monitor.find_subscribers(get_required_parameter(call, "text")));
+}
+
+template <decltype(list_sites)* List>
+ApiResponse handle_site_list(const ApiCall& call) {
+  const auto get_text = [&call](const char* name) { return call.find_parameter(name).value_or(""); };
+  const SiteFilter filter{get_text("state"),
+                          get_text("kind"),
+                          get_text("carrier"),
+                          call.get_labels(),
+                          call.get_number("offset", 0, UINT32_MAX),
+                          call.get_limit()};
+  return make_json_response(call.backend.monitor.list_rows(List, filter));
+}
+
+ApiResponse handle_site(const ApiCall& call) {
+  GroupMonitor& monitor = call.backend.monitor;
+  return make_json_response(monitor.get_bundle(monitor.get_subscriber(call.argument)));
+}
+
+ApiResponse handle_site_events(const ApiCall& call) {
+  const BundleId id = call.backend.monitor.get_subscriber(call.argument).id;
+  return make_json_response(list_site_events(call.acquire_context()->ledger, id));
+}
+
+ApiResponse handle_site_history(const ApiCall& call) {
+  GroupMonitor& monitor = call.backend.monitor;
+  return make_json_response(monitor.get_history(monitor.get_subscriber(call.argument).id,
+                                                get_required_parameter(call, "from"),
+                                                call.find_parameter("to").value_or("now")));
+}
+
+ApiResponse handle_usage(const ApiCall& call) {
+  UsagePeriod period;
+  if (const auto date = call.find_parameter("from")) period.start_date = parse_date(*date);
+  if (const auto date = call.find_parameter("to")) period.end_date = parse_date(*date);
+  const std::optional<std::string> name = call.find_parameter("name");
+  const auto context = call.acquire_slow_context();
+  const std::optional<Subscriber> subscriber = name ? find_subscriber(context->ledger, *name) : std::nullopt;
+  if (name && !subscriber) throw ApiError(404, "no subscriber is named " + *name);
+  return make_report_response(run_subscriber_usage(*context, period, ',', subscriber));
+}
+
+ApiResponse handle_audit_events(const ApiCall& call) {
+  call.backend.require_ledger();
+  return make_json_response(
+      call.backend.audit_feed.list_events(call.find_parameter("after").value_or(""), call.get_limit()));
+}
+
+ApiResponse handle_pool_list(const ApiCall& call) {
+  return make_json_response(run_pool_list(call.acquire_slow_context()->ledger).json);
+}
+
+ApiResponse handle_profile_list(const ApiCall& call) {
+  Json rows = Json::array();
+  for (const auto& [name, entry] : read_profiles(call.acquire_context()->ledger))
+    rows.push_back(describe_profile(entry.profile));
+  return make_json_response({{"profiles", std::move(rows)}});
+}
+
+ApiResponse handle_profile_change(const ApiCall& call) {
+  const ProfileChange change{call.argument,
+                             read_required_text(parse_body(call.request, {"text", "name", "version"}), "text")};
+  return make_json_response(describe_profile(set_profile(call.acquire_context()->ledger, change)));
+}
+
+ApiResponse handle_profile_removal(const ApiCall& call) {
+  validate_profile_name(call.argument);
+  const auto context = call.acquire_slow_context();
+  if (!read_profiles(context->ledger).contains(call.argument))
+    throw ApiError(404, "no profile is named " + call.argument);
+  remove_profile(context->ledger, call.argument);
+  return make_json_response({{"removed", call.argument}});
+}
+
+}  // namespace
+
+std::vector<Route> list_group_routes() {
+  const std::vector<std::string_view> filter{"state", "kind", "carrier", "label", "offset", "limit"};
+  return {{"GET", "/metrics", ApiRole::read, {}, handle_metrics},
+          {"GET", "/v1/openapi.json", ApiRole::read, {}, handle_description},
+          {"GET", "/v1/status", ApiRole::read, {}, handle_status},
+          {"GET", "/v1/overview", ApiRole::read, {}, handle_overview},
+          {"GET", "/v1/search", ApiRole::read, {"text"}, handle_search},
+          {"GET", "/v1/sites", ApiRole::read, filter, handle_site_list<list_sites>},
+          {"GET", "/v1/channels", ApiRole::read, filter, handle_site_list<list_channels>},
+          {"GET", "/v1/sites/{id}", ApiRole::read, {}, handle_site},
+          {"GET", "/v1/sites/{id}/events", ApiRole::read, {}, handle_site_events},
+          {"GET", "/v1/sites/{id}/history", ApiRole::read, {"from", "to"}, handle_site_history},
+          {"GET", "/v1/usage", ApiRole::read, {"from", "to", "name"}, handle_usage},
+          {"GET", "/v1/events", ApiRole::read, {"after", "limit"}, handle_audit_events},
+          {"GET", "/v1/pools", ApiRole::read, {}, handle_pool_list},
+          {"GET", "/v1/profiles", ApiRole::read, {}, handle_profile_list},
+          {"PUT", "/v1/profiles/{name}", ApiRole::admin, {}, handle_profile_change},
+          {"DELETE", "/v1/profiles/{name}", ApiRole::admin, {}, handle_profile_removal}};
+}
+
+}  // namespace stackbond::ctl

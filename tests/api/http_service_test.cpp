@@ -1,0 +1,70 @@
+#include "api/http_service.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+#include <list>
+
+namespace stackbond::ctl {
+namespace {
+
+using boost::asio::ip::tcp;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class HttpServiceTest : public testing::Test {
+ protected:
+  HttpServiceTest() { service_.start(); }
+
+  tcp::socket open_connection(const std::string& request) {
+    tcp::socket socket(io_);
+    socket.connect({boost::asio::ip::address_v4::loopback(), service_.get_address().port});
+    boost::asio::write(socket, boost::asio::buffer(request));
+    return socket;
+  }
+
+  // Reads until the service ends the connection.
+  std::string fetch_response(const std::string& request) {
+    tcp::socket socket = open_connection(request);
+    std::string response;
+    boost::system::error_code error;
+    boost::asio::read(socket, boost::asio::dynamic_buffer(response), error);
+    return response;
+  }
+
+  boost::asio::io_context io_;
+  HttpService service_{{IpAddress::from_ipv4(0x7f00'0001), 0}, {}, [](const ApiRequest& request) {
+                         return ApiResponse{.body = '<' + request.path + ' ' + request.body + '>'};
+                       }};
+};
+
+TEST_F(HttpServiceTest, AnswersPipelinedAndChunkedRequestsInTheirOrder) {
+  EXPECT_THAT(fetch_response("PUT /a%40b HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nxy\r\n1\r\nz\r\n0\r\n\r\n"
+                             "HEAD /b HTTP/1.1\r\n\r\nGET /c?d=e HTTP/1.1\r\nConnection: close\r\n\r\n"),
+              testing::AllOf(HasSubstr("</a@b xyz>"), testing::Not(HasSubstr("</b")), EndsWith("</c >")));
+}
+
+TEST_F(HttpServiceTest, NamesTheLimitThatARequestExceeds) {
+  const std::string body(HttpService::max_body_size + 1, ' ');
+  EXPECT_THAT(fetch_response("PUT / HTTP/1.1\r\nContent-Length: " + std::to_string(body.size()) + "\r\n\r\n" + body),
+              StartsWith("HTTP/1.1 413"));
+  EXPECT_THAT(fetch_response("GET / HTTP/1.1\r\nCookie: " + std::string(HttpService::max_head_size, 'x') + "\r\n\r\n"),
+              StartsWith("HTTP/1.1 431"));
+  EXPECT_THAT(fetch_response("\x16\x03\x01 hello\r\n\r\n"), StartsWith("HTTP/1.1 400"));
+}
+
+TEST_F(HttpServiceTest, ANewConnectionReplacesTheLongestSilentOne) {
+  std::list<tcp::socket> sockets;
+  while (sockets.size() <= HttpService::max_connection_count)
+    sockets.push_back(open_connection("PUT / HTTP/1.1\r\nContent-Length: 9\r\n\r\n"));
+  EXPECT_THAT(fetch_response("GET /a HTTP/1.0\r\n\r\n"), EndsWith("</a >"));
+  std::array<char, 1> byte{};
+  boost::system::error_code error;
+  EXPECT_EQ(sockets.front().read_some(boost::asio::buffer(byte), error), 0);
+}
+
+}  // namespace
+}  // namespace stackbond::ctl
