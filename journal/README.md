@@ -69,6 +69,8 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Address history and large ledgers](address_history.md)
 - [Enrolment with one-time tokens](enrolment.md)
 - [A restore keeps the upstream positions](restore_positions.md)
+- [The API is a client of the provisioning library](http_api.md)
+- [A site's IPv6 prefix follows from its IPv4 address](address_pools.md)
 
 ## Bonding and the agent
 
@@ -119,6 +121,7 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 
 - [Observability without a cost to the data plane](observability.md)
 - [One health model](health_model.md)
+- [Outages are in the subscriber's record](site_overview.md)
 
 ## The lab and the tests
 

@@ -54,7 +54,11 @@ Config read_config(const std::filesystem::path& path) {
 
 Context::Context(const Config& config, Duration ledger_timeout, Duration process_timeout)
     : QueryOptions{config.group_key, process_timeout},
-      create_copy([=] { return std::make_unique<Context>(config, ledger_timeout, process_timeout); }),
+      create_copy([=] {
+        Config copy = config;
+        copy.ledger.gathers_transactions = false;
+        return std::make_unique<Context>(copy, ledger_timeout, process_timeout);
+      }),
       group_key_path(config.group_key_path),
       agent_server(config.agent_server),
       group_public_key(config.group_public_key),

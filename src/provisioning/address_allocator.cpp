@@ -7,6 +7,7 @@
 
 #include "ledger/provisioning.pb.h"
 #include "provisioning/provisioning_keys.h"
+#include "provisioning/subscriber_change.h"
 
 namespace stackbond {
 namespace {
@@ -51,7 +52,7 @@ AddressAllocator::AddressAllocator(LedgerClient& client)
 
 void AddressAllocator::load_all_bindings() {
   if (std::exchange(has_all_bindings_, true)) return;
-  load_addresses("");
+  load_addresses({""});
   if (!std::exchange(has_all_routes_, true)) load_routes({""});
   shard_bound_counts_.clear();
   total_bound_count_ = 0;
@@ -132,6 +133,7 @@ std::optional<int64_t> AddressAllocator::find_release_time(const AddressBinding&
   if (!group_prefixes_.is_usable(binding.addresses)) return std::nullopt;
   load_network(address);
   if (bound_addresses_.contains(address)) return std::nullopt;
+  if (unused_addresses_.contains(address)) return 0;
   // The first candidate is usually unused, which saves reading its neighbours' history.
   if (!has_all_bindings_ && examined_networks_.insert(address >> 8).second &&
       client_.read_prefixes(binding_history_prefix, {IpAddress::from_ipv4(address).to_string() + "@"}).empty())
@@ -159,18 +161,40 @@ void AddressAllocator::load_event_times(uint32_t ipv4_address) {
 
 void AddressAllocator::load_network(uint32_t ipv4_address) {
   if (!has_all_bindings_ && loaded_networks_.insert(ipv4_address >> 8).second)
-    load_addresses(format_network(ipv4_address));
+    load_addresses({format_network(ipv4_address)});
+}
+
+std::tuple<bool, int64_t, uint32_t, uint32_t> AddressAllocator::rank_block(const Block& block) {
+  return {block.is_exhausted(), block.max_event_time, shard_bound_counts_[block.layout.shard_id], block.bound_count};
+}
+
+void AddressAllocator::load_next_candidates(size_t count) {
+  if (has_all_bindings_ || count < 2) return;
+  std::vector<const Block*> blocks;
+  for (const Block& block : select_blocks("")) blocks.push_back(&block);
+  std::ranges::stable_sort(blocks, {}, [this](const Block* block) { return rank_block(*block); });
+  std::vector<std::string> networks;
+  std::vector<std::string> event_prefixes;
+  for (size_t index = 0; index < count && !blocks.empty(); ++index) {
+    const Block& block = *blocks[index % blocks.size()];
+    const auto address =
+        static_cast<uint32_t>(block.layout.ipv4_prefix.address.to_ipv4() + block.next_offset + index / blocks.size());
+    if (loaded_networks_.insert(address >> 8).second) networks.push_back(format_network(address));
+    event_prefixes.push_back(IpAddress::from_ipv4(address).to_string() + "@");
+    unused_addresses_.insert(address);
+  }
+  load_addresses(networks);
+  const size_t start = binding_history_prefix.size();
+  for (const KeyValue& entry : client_.read_prefixes(binding_history_prefix, std::move(event_prefixes)))
+    unused_addresses_.erase(parse_ipv4_address(entry.key.substr(start, entry.key.find('@') - start)));
 }
 
 std::optional<AddressBinding> AddressAllocator::allocate_after_cursors(const std::string& pool_name) {
-  const auto is_exhausted = [](const Block& block) { return block.next_offset - block.first_offset >= block.capacity; };
   for (auto blocks = select_blocks(pool_name);;) {
-    const auto block = std::ranges::min_element(blocks, {}, [&](const Block& candidate) {
-      return std::tuple(is_exhausted(candidate), candidate.max_event_time,
-                        shard_bound_counts_[candidate.layout.shard_id], candidate.bound_count);
-    });
-    if (block == blocks.end() || is_exhausted(*block)) return std::nullopt;
-    while (!is_exhausted(*block)) {
+    const auto block =
+        std::ranges::min_element(blocks, {}, [this](const Block& candidate) { return rank_block(candidate); });
+    if (block == blocks.end() || block->is_exhausted()) return std::nullopt;
+    while (!block->is_exhausted()) {
       const AddressBinding binding = make_binding(*block, block->next_offset++);
       const std::optional<int64_t> release_time = find_release_time(binding);
       if (!release_time || release_time > block->max_event_time) continue;
@@ -293,8 +317,8 @@ void AddressAllocator::count_address(uint32_t ipv4_address, uint32_t count) {
   shard_bound_counts_[block->layout.shard_id] += count;
 }
 
-void AddressAllocator::load_addresses(const std::string& text_prefix) {
-  for (const KeyValue& entry : client_.read_prefix(std::string(address_prefix) + text_prefix)) {
+void AddressAllocator::load_addresses(const std::vector<std::string>& text_prefixes) {
+  for (const KeyValue& entry : client_.read_prefixes(address_prefix, text_prefixes)) {
     const auto address = IpAddress::parse(std::string_view(entry.key).substr(address_prefix.size()));
     if (!address) throw std::runtime_error(fmt::format("ledger key {} does not end in an address", entry.key));
     bound_addresses_.try_emplace(address->to_ipv4(), describe_holder(entry));

@@ -36,6 +36,8 @@ class AddressAllocator {
   void load_all_bindings();
   // Reads at once the routes that check_overlap() would read for each of `prefixes`.
   void load_overlapping_routes(const std::vector<IpPrefix>& prefixes);
+  // Reads at once what the next `count` calls of allocate_address() without a shard or a pool probably need.
+  void load_next_candidates(size_t count);
   // Returns a free address of the shard with the fewest bindings, or nothing if the pools that offer them
   // for `pool_name` are full. Unless `shard_id` is 0, the address is portable or belongs to that shard.
   std::optional<AddressBinding> allocate_address(ShardId shard_id, const std::string& pool_name = {});
@@ -75,9 +77,13 @@ class AddressAllocator {
     uint32_t next_offset = first_offset;
     // See provisioning::BlockCursor.
     int64_t max_event_time = 0;
+
+    [[nodiscard]] bool is_exhausted() const { return next_offset - first_offset >= capacity; }
   };
 
   std::optional<AddressBinding> allocate_after_cursors(const std::string& pool_name);
+  // The block with the lowest rank provides the next address.
+  [[nodiscard]] std::tuple<bool, int64_t, uint32_t, uint32_t> rank_block(const Block& block);
   // Ignores the cursors. It serves a subscriber that changes its pool, or has lost its address in a restore.
   std::optional<AddressBinding> allocate_for_shard(ShardId shard_id, const std::string& pool_name);
   // Restarts the search among the half of the free addresses that were freed first. Returns false if none is free.
@@ -97,7 +103,7 @@ class AddressAllocator {
   bool propose_address(uint32_t ipv4_address, const std::string& holder);
   void check_gateway_capacity();
   void count_address(uint32_t ipv4_address, uint32_t count);
-  void load_addresses(const std::string& text_prefix);
+  void load_addresses(const std::vector<std::string>& text_prefixes);
   void load_routes(const std::vector<std::string>& text_prefixes);
 
   LedgerClient& client_;
@@ -123,6 +129,8 @@ class AddressAllocator {
   absl::flat_hash_set<std::string> full_pool_names_;
   // The upper 24 bits of the free addresses that find_release_time() has examined.
   absl::flat_hash_set<uint32_t> examined_networks_;
+  // The addresses that load_next_candidates() has found without a history.
+  absl::flat_hash_set<uint32_t> unused_addresses_;
   // By the upper 24 bits of the addresses whose history was read, the time of each address's latest event.
   absl::flat_hash_map<uint32_t, absl::flat_hash_map<uint32_t, int64_t>> event_times_;
 };

@@ -197,7 +197,12 @@ std::optional<AddressAllocator> plan_records(LedgerClient& client, std::vector<T
   });
   if (binding_task_count > 0) allocator.emplace(client);
   if (binding_task_count > max_incremental_count) allocator->load_all_bindings();
-  if (allocator) allocator->load_overlapping_routes(list_new_prefixes(tasks));
+  if (allocator) {
+    allocator->load_overlapping_routes(list_new_prefixes(tasks));
+    allocator->load_next_candidates(std::ranges::count_if(tasks, [](const Task& task) {
+      return task.is_addition() && !task.change->ipv4_address && !task.change->pool;
+    }));
+  }
   ErrorList errors;
   std::optional<ProfileAssigner> profiles;
   if (std::ranges::any_of(tasks, [](const Task& task) { return !task.change->profile.value_or("").empty(); }))

@@ -95,8 +95,9 @@ bool OwnedBundle::report_site_change(TimePoint now) {
   if (!link_) return false;
   auto observation =
       site_.observe_site(*link_, std::min(SiteObserver::min_silence, environment_.options.idle_timeout), now);
-  if (observation) environment_.post_event(SiteObserved{get_id(), get_epoch(), *std::move(observation)});
-  return observation.has_value();
+  if (!observation) return false;
+  environment_.post_event(SiteObserved{get_id(), get_epoch(), *std::move(observation)});
+  return true;
 }
 
 void OwnedBundle::start_speed_step(const SpeedStep& step, TimePoint now) {

@@ -117,7 +117,8 @@ std::vector<Bytes> make_dhcp_seeds() {
 std::vector<FuzzTarget> list_site_targets() {
   const auto run_profile_input = [](ByteView input) {
     if (input.size() > max_profile_size) return;
-    FuzzedRouter({}, {}).apply_settings(encode_document(SiteSettings{{"lte", 1, to_byte_string(input)}, {seed_count}}));
+    FuzzedRouter({}, {}).apply_settings(
+        encode_document(SiteSettings{SiteProfile{"lte", 1, to_byte_string(input)}, {seed_count}}));
   };
   return {{"site_status", run_site_status_input, make_site_status_seeds},
           {"site_settings", [](ByteView input) { FuzzedRouter({}, {}).apply_settings(input); },

@@ -24,15 +24,17 @@ constexpr Duration max_attempt_timeout = 8s;
 
 }  // namespace
 
-CommitQueue::CommitQueue(RpcLoop& loop, MemberSelector& selector, ResultHandler handle_results)
+CommitQueue::CommitQueue(RpcLoop& loop, MemberSelector& selector, ResultHandler handle_results,
+                         bool gathers_transactions)
     : loop_(loop),
       selector_(selector),
       handle_results_(std::move(handle_results)),
+      gathers_transactions_(gathers_transactions),
       attempt_timeout_(min_attempt_timeout) {}
 
 void CommitQueue::add_transaction(PendingTransaction pending) {
   TimePoint start_time = read_monotonic_clock();
-  if (start_time < last_batch_time_ + client_busy_time) {
+  if (gathers_transactions_ && start_time < last_batch_time_ + client_busy_time) {
     start_time +=
         get_time_until_multiple(pending.transaction.is_deferrable ? deferrable_batch_interval : partial_batch_interval);
   } else if (pending.transaction.is_deferrable) {

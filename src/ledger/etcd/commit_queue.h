@@ -14,7 +14,7 @@ class CommitQueue {
  public:
   using ResultHandler = std::function<void(TransactionBatch, std::vector<TransactionResult>)>;
 
-  CommitQueue(RpcLoop& loop, MemberSelector& selector, ResultHandler handle_results);
+  CommitQueue(RpcLoop& loop, MemberSelector& selector, ResultHandler handle_results, bool gathers_transactions);
 
   void add_transaction(PendingTransaction pending);
   TimePoint poll(TimePoint now);
@@ -43,6 +43,7 @@ class CommitQueue {
   RpcLoop& loop_;
   MemberSelector& selector_;
   ResultHandler handle_results_;
+  bool gathers_transactions_;
   std::deque<PendingTransaction> queue_;
   // Oldest first.
   std::list<Attempt> attempts_;

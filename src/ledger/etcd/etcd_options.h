@@ -20,6 +20,8 @@ struct EtcdOptions {
   std::filesystem::path key_file;
   // An idle client notices a silent member after this time and 140 ms more. The default suits an eviction.
   Duration probe_interval = 150ms;
+  // A busy client gathers its transactions for some milliseconds. That only delays one that waits for each result.
+  bool gathers_transactions = true;
 };
 
 // Reads the [ledger] table of a configuration file: read_etcd_options(root.get("ledger")). Throws ConfigError.

@@ -57,7 +57,7 @@ class CallbackQueue {
 struct EtcdStore::State {
   explicit State(const EtcdOptions& options)
       : selector(loop, options, std::bind_front(&State::record_error, this)),
-        commits(loop, selector, std::bind_front(&State::post_results, this)),
+        commits(loop, selector, std::bind_front(&State::post_results, this), options.gathers_transactions),
         watches(loop, selector, std::bind_front(&State::post_update, this)),
         witness(loop, options),
         thread(&State::run_io_thread, this) {
