@@ -10,8 +10,8 @@ namespace {
 constexpr Duration target_delay = 16ms;
 // The share changes at most this often.
 constexpr Duration control_interval = 20ms;
-// A site follows a new share within about this time.
-constexpr Duration feedback_delay = 120ms;
+// The backlog from before a cut slows the thread for about this long, so a sample would understate its capacity.
+constexpr Duration min_cut_interval = 400ms;
 // The share falls by the factor e for this much more delay, and rises by it for this much idle time.
 constexpr Duration response_time = 150ms;
 // A lasting difference from `target_delay` changes the share by as much again within this time.
@@ -43,8 +43,8 @@ constexpr double cut_utilization = 0.95;
 constexpr double min_packet_rate = 8;
 // No bundle may exceed this rate anyway.
 constexpr double max_packet_rate = 250'000;
-// A transfer needs an acknowledgement for every few packets.
-constexpr double max_direction_ratio = 4;
+// Neither direction may starve. The owners add the acknowledgements of a download to its upstream share.
+constexpr double max_direction_ratio = 8;
 
 // Calls pass the upstream backlog, so it may be this much longer than the other queues.
 constexpr int backlog_delay_divisor = 2;
@@ -90,21 +90,23 @@ void OverloadController::update_share(QueueDelays delays, TimePoint now) {
   // A packet may have arrived at the end of the idle time.
   for (Duration* const delay : {&delays.down, &delays.up}) *delay = std::max(*delay - idle_time, Duration::zero());
   interval_idle_time_ += idle_time;
-  const Duration delay = std::max(delays.down, delays.up + get_backlog_delay(delays.up_backlog_count, up_.packet_rate));
-  delay_integral_ += to_seconds(delay) * to_seconds(elapsed);
-  update_sample(delays, delay, idle_time, elapsed, now);
+  const Duration up_delay = delays.up + get_backlog_delay(delays.up_backlog_count, up_.packet_rate);
+  down_.delay_integral += to_seconds(delays.down) * to_seconds(elapsed);
+  up_.delay_integral += to_seconds(up_delay) * to_seconds(elapsed);
+  update_sample(delays, up_delay, idle_time, elapsed, now);
   if (now - interval_start_time_ >= control_interval) finish_interval(now);
 }
 
-void OverloadController::update_sample(QueueDelays delays, Duration delay, Duration idle_time, Duration elapsed,
+void OverloadController::update_sample(QueueDelays delays, Duration up_delay, Duration idle_time, Duration elapsed,
                                        TimePoint now) {
+  const Duration delay = std::max(delays.down, up_delay);
   const bool is_long =
       elapsed >= std::max(min_stall_duration, stall_factor * std::exchange(iteration_duration_, elapsed));
   if (is_long) stall_backlog_end_time_ = now + elapsed / 2;
   const bool is_stall = (is_long && get_longer_delay(delays) < max_stall_backlog_delay) ||
                         (now < stall_backlog_end_time_ && delays.up_backlog_count > 0);
   if (delay < target_delay / 2 || is_stall || to_seconds(idle_time) > max_idle_share * to_seconds(elapsed) ||
-      now < cut_time_ + feedback_delay) {
+      now < cut_time_ + min_cut_interval) {
     trend_ = {};
     return restart_sample(delays, no_deadline);
   }
@@ -112,8 +114,9 @@ void OverloadController::update_sample(QueueDelays delays, Duration delay, Durat
   if (sample_start_time_ == no_deadline) return restart_sample(delays, now);
   const Duration duration = now - sample_start_time_;
   // Long iterations that follow each other are evidence enough, and each one adds much to the backlog.
-  if ((++sample_update_count_ < min_sample_update_count && elapsed < min_stall_duration) ||
-      duration < min_sample_duration || down_.sample.size() + up_.sample.size() < min_sample_packet_count) {
+  const int min_update_count = min_sample_update_count - (has_steep_backlog(delays.up_backlog_count, now) ? 1 : 0);
+  if ((++sample_update_count_ < min_update_count && elapsed < min_stall_duration) || duration < min_sample_duration ||
+      down_.sample.size() + up_.sample.size() < min_sample_packet_count) {
     return;
   }
   const Duration growth = get_longer_delay(delays) - std::max(down_.sample_start_delay, up_.sample_start_delay);
@@ -132,7 +135,7 @@ void OverloadController::update_sample(QueueDelays delays, Duration delay, Durat
   base_rate_ = rate;
   cut_time_ = saturation_time_ = now;
   restart_sample(delays, no_deadline);
-  publish_share(delay);
+  publish_share(delays.down, up_delay);
 }
 
 bool OverloadController::has_steep_backlog(size_t backlog_count, TimePoint now) const {
@@ -203,16 +206,20 @@ void OverloadController::finish_interval(TimePoint now) {
     update_mean(direction->cost_rate, direction->cost);
   }
   const double idle_seconds = to_seconds(std::exchange(interval_idle_time_, {}));
-  const double delay_seconds = std::exchange(delay_integral_, 0) / seconds;
+  const auto take_mean_delay = [&](Direction& direction) {
+    return std::chrono::duration_cast<Duration>(std::exchange(direction.delay_integral, 0) / seconds * 1s);
+  };
+  const Duration down_delay = take_mean_delay(down_);
+  const Duration up_delay = take_mean_delay(up_);
   if (!is_limiting() || now == cut_time_) return;
   if (idle_seconds < max_idle_share * seconds) saturation_time_ = now;
   const double idle_gain = std::max(1.0, to_seconds(now - saturation_time_) / to_seconds(release_time));
   // The backlog that has caused a cut must not lower the share for the time after it.
-  const double error = to_seconds(target_delay) - std::min(delay_seconds, 2 * to_seconds(target_delay));
+  const double error = to_seconds(target_delay - std::min(std::max(down_delay, up_delay), 2 * target_delay));
   base_rate_ *=
       std::exp((idle_gain * idle_seconds + error * seconds / to_seconds(integration_time)) / to_seconds(response_time));
   base_rate_ = base_rate_ < max_packet_rate ? std::max(base_rate_, min_packet_rate) : 0;
-  publish_share(std::chrono::duration_cast<Duration>(std::chrono::duration<double>(delay_seconds)));
+  publish_share(down_delay, up_delay);
 }
 
 // Each direction gets packets in proportion to what they carry per CPU time. Equal shares would trade a download's
@@ -224,10 +231,14 @@ double OverloadController::get_direction_ratio() const {
   return std::clamp(ratio, 1 / max_direction_ratio, max_direction_ratio);
 }
 
-void OverloadController::publish_share(Duration delay) {
-  const double rate = base_rate_ * compute_delay_factor(delay);
-  const auto convert_rate = [](double value) { return static_cast<uint32_t>(std::max(value, min_packet_rate)); };
-  share_ = rate == 0 ? FairShare() : FairShare{convert_rate(rate), convert_rate(rate / get_direction_ratio())};
+// A direction pays for its own backlog. A lower downstream share loses packets, and the sites hold the upstream ones.
+void OverloadController::publish_share(Duration down_delay, Duration up_delay) {
+  const auto get_rate = [this](double ratio, Duration delay) {
+    return static_cast<uint32_t>(std::max(base_rate_ / ratio * compute_delay_factor(delay), min_packet_rate));
+  };
+  share_ = base_rate_ == 0
+               ? FairShare()
+               : FairShare{get_rate(1, down_delay), get_rate(get_direction_ratio(), std::max(down_delay, up_delay))};
 }
 
 }  // namespace stackbond

@@ -26,7 +26,7 @@ constexpr uint32_t select_lower_rate(uint32_t first, uint32_t second) {
 // has spent work on a packet: in the gateway's kernel, and at the sites (journal/fair_share.md).
 //
 // A queue that grows while the thread works causes a *cut* to the max-min fair share of a sample of the packets. After
-// that, the share falls with the queue's delay and rises with idle time, until it limits nothing. The backlog of a
+// that, the share falls with the queues' delays and rises with idle time, until it limits nothing. The backlog of a
 // stall shrinks by itself, so it causes no cut.
 class OverloadController {
  public:
@@ -81,6 +81,8 @@ class OverloadController {
     // The bundle of each packet since `sample_start_time_`, and the delay at that time.
     std::vector<BundleId> sample;
     Duration sample_start_delay{};
+    // The integral of the delay since `interval_start_time_`, in square seconds.
+    double delay_integral = 0;
   };
 
   // The queue delay since the thread last had idle time or a short queue. The counts are of consecutive rises.
@@ -98,7 +100,7 @@ class OverloadController {
     if (sample_start_time_ != no_deadline) [[unlikely]]
       direction.sample.push_back(bundle_id);
   }
-  void update_sample(QueueDelays delays, Duration delay, Duration idle_time, Duration elapsed, TimePoint now);
+  void update_sample(QueueDelays delays, Duration up_delay, Duration idle_time, Duration elapsed, TimePoint now);
   // Returns whether the upstream backlog has grown during the sample as fast as at 1.3 times the capacity.
   [[nodiscard]] bool has_steep_backlog(size_t backlog_count, TimePoint now) const;
   void update_trend(Duration delay, TimePoint now);
@@ -108,7 +110,7 @@ class OverloadController {
   void finish_interval(TimePoint now);
   // Returns the downstream share divided by the upstream one.
   [[nodiscard]] double get_direction_ratio() const;
-  void publish_share(Duration delay);
+  void publish_share(Duration down_delay, Duration up_delay);
 
   Options options_;
   Direction down_;
@@ -122,9 +124,8 @@ class OverloadController {
   // The time between the latest two updates.
   Duration iteration_duration_{};
   TimePoint interval_start_time_ = no_deadline;
-  // Since then. The second is the integral of the delay over time, in square seconds.
+  // Since then.
   Duration interval_idle_time_{};
-  double delay_integral_ = 0;
   TimePoint sample_start_time_ = no_deadline;
   size_t sample_start_backlog_size_ = 0;
   size_t sample_start_backlog_count_ = 0;

@@ -15,7 +15,6 @@ namespace {
 
 // These bound the work for one descriptor in one loop iteration.
 constexpr size_t read_size = size_t{64} << 10;
-constexpr int max_read_count = 4;
 constexpr int max_accept_count = 16;
 constexpr size_t max_staged_size = size_t{64} << 10;
 // TCP channels can take half of RLIMIT_NOFILE, and a process has two kinds of these listeners.
@@ -93,8 +92,8 @@ size_t send_bytes(const FileDescriptor& descriptor, ByteView data) {
 
 }  // namespace
 
-TcpTransport::TcpTransport(EventLoop& loop, StreamHandlers handlers)
-    : loop_(loop), handlers_(std::move(handlers)), input_(read_size) {}
+TcpTransport::TcpTransport(EventLoop& loop, StreamHandlers handlers, int max_read_count)
+    : loop_(loop), handlers_(std::move(handlers)), max_read_count_(max_read_count), input_(read_size) {}
 
 SocketAddress TcpTransport::start_listening(const SocketAddress& address, size_t max_stream_count,
                                             size_t listener_count) {
@@ -207,7 +206,7 @@ void TcpTransport::accept_connections() {
 
 // Several small reads keep the data in the L2 cache until it is handled.
 void TcpTransport::read_stream(StreamId stream_id) {
-  for (int count = 0; count < max_read_count; ++count) {
+  for (int count = 0; count < max_read_count_; ++count) {
     const Stream* const stream = find_stream(stream_id);
     if (stream == nullptr) return;
     const ssize_t size = recv(stream->descriptor.get(), input_.data(), input_.size(), 0);

@@ -23,8 +23,9 @@ struct StreamHandlers {
 // Non-blocking TCP connections with TCP_NODELAY and keepalives. An unknown or closed StreamId is ignored.
 class TcpTransport final : public StreamTransport {
  public:
-  // `loop` must outlive the transport and must not run after its destruction.
-  TcpTransport(EventLoop& loop, StreamHandlers handlers);
+  // `loop` must outlive the transport and must not run after its destruction. One of its iterations reads up to
+  // `max_read_count` times 64 KiB from each stream.
+  TcpTransport(EventLoop& loop, StreamHandlers handlers, int max_read_count = 4);
 
   // Accepts connections on `address`, and closes each new one at once while `max_stream_count` streams are open.
   // Reports every other one at once by a handle_data() without data, so that a silent one can be timed out.
@@ -66,6 +67,7 @@ class TcpTransport final : public StreamTransport {
 
   EventLoop& loop_;
   StreamHandlers handlers_;
+  int max_read_count_;
   FileDescriptor listener_;
   size_t max_stream_count_ = 0;
   size_t descriptor_share_ = SIZE_MAX;

@@ -326,7 +326,7 @@ TimePoint OwnedBundle::poll(TimePoint now) {
 void OwnedBundle::poll_upstream_throttle(TimePoint now) {
   const uint32_t share =
       select_lower_rate(environment_.overload.get_share().up_packet_rate, trunk_.get_up_packet_rate());
-  if (upstream_throttle_.update_limit(share, now)) announce_policies(now);
+  if (upstream_throttle_.update_limit(share, sent_count_, now)) announce_policies(now);
   const bool is_late =
       environment_.overload.is_limiting() || environment_.lateness.is_late(now) || lateness_.is_late(now);
   if (std::exchange(is_late_, is_late) != is_late) link_->announce_lateness(is_late, now);

@@ -34,7 +34,7 @@ struct BundleEnvironment {
   TokenBucket receipt_copy_budget{200us, 500};
   // See BatchLevelMeter.
   uint8_t batch_level = 0;
-  OverloadController overload{{.upstream_cost = 1.5, .is_downstream_fifo = false}};
+  OverloadController overload{{.upstream_cost = 2.5, .is_downstream_fifo = false}};
   // Of this worker's sockets.
   LatenessMeter lateness;
 };

@@ -26,12 +26,14 @@ class UpstreamThrottle {
     policer_.limit_debt(max_debt, now);
   }
 
-  // Returns whether get_kbps() has changed.
-  bool update_limit(uint32_t packet_rate, TimePoint now) {
+  // `sent_count` is the term's total of downstream packets. Returns whether get_kbps() has changed.
+  bool update_limit(uint32_t packet_rate, uint64_t sent_count, TimePoint now) {
     if (packet_rate == 0) return std::exchange(kbps_, 0) != 0;
+    measure_downstream_rate(sent_count, now);
     const bool is_near_limit = packet_count_ >= min_packet_count && measure_kbps(now) >= kbps_ / 2.0;
-    const auto kbps = static_cast<uint32_t>(std::clamp<double>(
-        packet_rate * mean_size_ / 125.0, call_detector_.has_call(now) ? min_call_kbps : min_kbps, INT32_MAX));
+    const auto kbps = static_cast<uint32_t>(
+        std::clamp<double>((packet_rate * mean_size_ + down_packet_rate_ * acknowledgement_size) / 125.0,
+                           call_detector_.has_call(now) ? min_call_kbps : min_kbps, INT32_MAX));
     const bool is_cut = kbps_ == 0 || kbps < kbps_ / 2;
     const bool is_different = std::max(kbps, kbps_) - std::min(kbps, kbps_) > (is_near_limit ? kbps_ / 8 : kbps_);
     if (!is_cut && (!is_different || now < change_time_ + min_change_interval)) return false;
@@ -63,6 +65,15 @@ class UpstreamThrottle {
     return std::exchange(packet_count_, 0) * static_cast<double>(mean_size_) / 125 / seconds;
   }
 
+  void measure_downstream_rate(uint64_t sent_count, TimePoint now) {
+    if (now < down_sample_time_ + min_change_interval) return;
+    const uint64_t count = sent_count - std::min(std::exchange(sent_count_, sent_count), sent_count);
+    const double seconds = to_seconds(now - std::exchange(down_sample_time_, now));
+    down_packet_rate_ = kbps_ == 0 ? 0 : static_cast<float>(static_cast<double>(count) / seconds);
+  }
+
+  // The limit rises by this for each downstream packet. A download must not wait for its acknowledgements.
+  static constexpr float acknowledgement_size = 32;
   static constexpr uint32_t min_packet_count = 6;
   static constexpr float max_size_count = 64;
   // A large packet takes under 400 ms at this rate.
@@ -83,6 +94,10 @@ class UpstreamThrottle {
   float size_count_ = 0;
   CallDetector call_detector_;
   TimePoint notice_time_ = distant_past;
+  // As of `down_sample_time_`.
+  uint64_t sent_count_ = 0;
+  float down_packet_rate_ = 0;
+  TimePoint down_sample_time_ = distant_past;
   TimePoint update_time_ = distant_past;
   TimePoint change_time_ = distant_past;
   TimePoint enforcement_time_ = distant_past;

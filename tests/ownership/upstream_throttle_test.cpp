@@ -22,7 +22,7 @@ class UpstreamThrottleTest : public testing::Test {
     int count = 0;
     for (int index = 0; index < packet_rate * duration / 1s; ++index) {
       now_ += Duration(1s) / packet_rate;
-      throttle_.update_limit(share, now_);
+      throttle_.update_limit(share, 0, now_);
       if (throttle_.is_exceeded(now_)) continue;
       ++count;
       throttle_.count_packet(make_udp_packet(1, 1250), now_);
@@ -36,7 +36,7 @@ class UpstreamThrottleTest : public testing::Test {
     for (int index = 0; index < packet_rate; ++index) {
       now_ += Duration(1s) / packet_rate;
       throttle_.count_packet(make_udp_packet(1, packet_size), now_);
-      if (throttle_.update_limit(share - share / 10 * (index / 7 % 2), now_)) ++change_count;
+      if (throttle_.update_limit(share - share / 10 * (index / 7 % 2), 0, now_)) ++change_count;
     }
     return change_count;
   }
@@ -55,7 +55,7 @@ TEST_F(UpstreamThrottleTest, ConvertsTheShareByTheSitesPacketSizeAndEndsWithIt) 
   EXPECT_NEAR(throttle_.get_kbps(), 4750, 250);
   count_changes(2000, 125, 500);
   EXPECT_NEAR(throttle_.get_kbps(), 475, 40);
-  EXPECT_TRUE(throttle_.update_limit(0, now_));
+  EXPECT_TRUE(throttle_.update_limit(0, 0, now_));
   EXPECT_EQ(throttle_.get_kbps(), 0);
 }
 
@@ -67,9 +67,21 @@ TEST_F(UpstreamThrottleTest, LeavesRoomForACall) {
 }
 
 TEST_F(UpstreamThrottleTest, FindsACallThatTheLowestLimitHasSlowedDown) {
-  throttle_.update_limit(8, now_);
+  throttle_.update_limit(8, 0, now_);
   count_changes(20, 200, 8);
   EXPECT_GE(throttle_.get_kbps(), 120);
+}
+
+TEST_F(UpstreamThrottleTest, LeavesRoomForTheAcknowledgementsOfADownload) {
+  constexpr int down_packet_rate = 2000;
+  constexpr size_t acknowledgement_size = 52;
+  for (int count = 0; count < down_packet_rate; count += 2) {
+    now_ += Duration(2s) / down_packet_rate;
+    throttle_.count_packet(make_udp_packet(1, acknowledgement_size), now_);
+    throttle_.update_limit(down_packet_rate / 8, count, now_);
+  }
+  EXPECT_GE(throttle_.get_kbps() * 125, down_packet_rate / 2 * acknowledgement_size);
+  EXPECT_LE(throttle_.get_kbps() * 125, down_packet_rate * acknowledgement_size);
 }
 
 TEST_F(UpstreamThrottleTest, HoldsASiteThatIgnoresItsLimitToItsShare) {

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration batch_interval = 2ms;
 // Each worker of each server has one trunk.
 constexpr size_t max_connection_count = 16384;
+// A read costs far less than the writes of its packets. In a socket, a call cannot pass the other bundles' backlog.
+constexpr int max_stream_read_count = 16;
 constexpr size_t max_queries_per_iteration = 4;
 constexpr Duration drop_count_interval = 20ms;
 
@@ -36,7 +38,8 @@ GatewayThread::GatewayThread(const GatewayConfig& config, uint32_t thread_index,
       loop_(batch_interval, unbatched_iteration_count),
       streams_(loop_,
                {[this](StreamId id, ByteView data) { gateway_.handle_stream_data(id, data, read_monotonic_clock()); },
-                [this](StreamId id) { gateway_.handle_stream_closed(id); }}),
+                [this](StreamId id) { gateway_.handle_stream_closed(id); }},
+               max_stream_read_count),
       store_(config.ledger),
       gateway_(make_thread_options(config.options, thread_index, streams_), store_, streams_, connections.core_port,
                random_, [this](GatewayQuery query) { connections_.outgoing_queries.push(std::move(query)); }) {
