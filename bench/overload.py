@@ -212,10 +212,11 @@ def check_overload(case: Case, capacity_mbps: float, load: float, is_recovery: b
     duration_s = end_s + RECOVERY_S + 2 if is_recovery else end_s
     report = run_lab(case, steps + [(end_s, steps[0][1])] * is_recovery, duration_s, (start_s + end_s) / 2)
     goodput_share = measure_mbps(report, "delivered", start_s, end_s) / capacity_mbps
-    light_ratios = [report[key] for key in ("light_site_loss_ratio", "light_site_upstream_loss_ratio")]
-    light_loss = None if is_recovery else max((ratio for ratio in light_ratios if ratio is not None), default=None)
+    down_loss, up_loss = (None if is_recovery else report[key]
+                          for key in ("light_site_loss_ratio", "light_site_upstream_loss_ratio"))
     call_loss, call_delay_ms = max(report["interactive_loss_ratio"].values()), report["interactive_delay_ms"]["p99"]
-    checks = {"goodput": goodput_share >= MIN_GOODPUT_SHARE, "light sites": (light_loss or 0) < MAX_LOSS_RATIO,
+    checks = {"goodput": goodput_share >= MIN_GOODPUT_SHARE, "light downloads": (down_loss or 0) < MAX_LOSS_RATIO,
+              "light uploads": (up_loss or 0) < MAX_LOSS_RATIO,
               "call loss": call_loss < MAX_LOSS_RATIO, "call delay": call_delay_ms < MAX_CALL_DELAY_MS}
     recovery = ""
     if is_recovery:
@@ -226,8 +227,8 @@ def check_overload(case: Case, capacity_mbps: float, load: float, is_recovery: b
         checks["recovery"] = abs(delivered / offered - 1) < 1 - MIN_STEP_DELIVERY_RATIO and delay_ms < MAX_CALL_DELAY_MS
         recovery = f"{100 * delivered / offered:.0f}%, {delay_ms:.0f} ms"
     figures = [f"{measure_mbps(report, 'offered', start_s, end_s) / capacity_mbps:.1f}", f"{100 * goodput_share:.0f}",
-               "" if light_loss is None else f"{100 * light_loss:.2f}", f"{100 * call_loss:.2f}",
-               f"{call_delay_ms:.0f}", recovery]
+               ", ".join("-" if loss is None else f"{100 * loss:.2f}" for loss in (down_loss, up_loss)),
+               f"{100 * call_loss:.2f}", f"{call_delay_ms:.0f}", recovery]
     return figures, [name for name, holds in checks.items() if not holds] + list_failures(case, report)
 
 
@@ -251,8 +252,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     options = parse_arguments()
-    print_header("Role", "Mix", "Capacity Mbit/s", "Load", "Goodput %", "Light sites lost %", "Calls lost %",
-                 "Calls' p99 ms", f"Delivery and p99 {RECOVERY_S} s after", "Failed")
+    print_header("Role", "Mix", "Capacity Mbit/s", "Load", "Goodput %", "Light sites lost % down, up",
+                 "Calls lost %", "Calls' p99 ms", f"Delivery and p99 {RECOVERY_S} s after", "Failed")
     failure_count = 0
     for role in options.roles:
         for mix_name in options.mixes:
