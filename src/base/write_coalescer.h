@@ -25,6 +25,8 @@ class WriteCoalescer {
   // `peer` has new output and is not yet pending.
   void add_peer(Peer peer) { pending_.push_back({peer}); }
 
+  [[nodiscard]] bool empty() const { return pending_.empty(); }
+
   // Calls `write(peer)` for each peer that is due or for which `is_large(peer)` holds. Returns the next deadline.
   template <typename Predicate, typename Writer>
   TimePoint write_due(TimePoint now, Predicate is_large, Writer write) {

@@ -49,6 +49,7 @@ class SiteTransport {
   std::variant<PeerEnvelope::Message, DropReason> open_tunnel_datagram(ByteView datagram, TimePoint now);
   // Seals and sends the probes and the partly filled tunnel datagrams that are due. Returns when the next one is.
   TimePoint flush(TimePoint now);
+  [[nodiscard]] bool has_held_writes() const { return !queued_tunnels_.empty(); }
   // Only the first worker uses it, because the tunnels of all workers have the same addresses and ports.
   [[nodiscard]] TunnelLossMonitor& get_loss_monitor() { return loss_monitor_; }
 

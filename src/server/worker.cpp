@@ -129,6 +129,9 @@ class Worker::Impl {
   }
 
   BundleTable& get_bundles() { return bundles_; }
+  [[nodiscard]] bool is_holding_writes() const {
+    return bundles_.get_batch_level() > 0 && transport_.has_held_writes();
+  }
 
   void record_iteration(Duration busy_time, TimePoint now) {
     load_meter_.add_busy_time(busy_time);
@@ -393,7 +396,7 @@ void Worker::record_iteration(Duration busy_time, TimePoint now) { impl_->record
 
 bool Worker::has_backlog() const { return impl_->get_bundles().has_due_bundles(); }
 
-uint8_t Worker::get_batch_level() const { return impl_->get_bundles().get_batch_level(); }
+bool Worker::is_holding_writes() const { return impl_->is_holding_writes(); }
 
 TimePoint Worker::poll(TimePoint now) { return impl_->poll(now); }
 

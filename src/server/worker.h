@@ -54,8 +54,8 @@ class Worker {
   // Does a bounded amount of work. has_backlog() tells whether some is left.
   TimePoint poll(TimePoint now);
   [[nodiscard]] bool has_backlog() const;
-  // See BatchLevelMeter.
-  [[nodiscard]] uint8_t get_batch_level() const;
+  // Returns whether the worker has a batch level, and the latest poll() has left a tunnel's write for later.
+  [[nodiscard]] bool is_holding_writes() const;
 
  private:
   class Impl;

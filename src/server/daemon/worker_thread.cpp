@@ -11,8 +11,8 @@ namespace {
 
 // At most the timer slack of a channel's pacing.
 constexpr Duration batch_interval = 2ms;
-// With a batch level. A held write then leaves in the next iteration, and as soon as after two shorter ones.
-constexpr Duration busy_batch_interval = 3ms;
+// A held write leaves after one iteration of this length or two of the first, so the longest delay of a hop stays.
+constexpr Duration holding_batch_interval = 3ms;
 constexpr size_t queue_capacity = 8192;
 // Trunks and commands wait while the bundles have work left, so an overload queues at the gateways. This bound keeps
 // the trunks' heartbeats and the calls on time.
@@ -143,7 +143,7 @@ void WorkerThread::run(uint16_t worker_index) {
       deadline = poll_and_flush();
     }
     if (worker_.has_backlog()) loop_.report_backlog();
-    loop_.set_min_batch_interval(worker_.get_batch_level() > 0 ? busy_batch_interval : 0ms);
+    loop_.set_min_batch_interval(worker_.is_holding_writes() ? holding_batch_interval : 0ms);
     loop_.run_once(deadline);
   }
 }
