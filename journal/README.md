@@ -107,6 +107,7 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Coalescing writes to peers](write_coalescing.md)
 - [GSO, GRO and steering to workers](udp_batching_and_steering.md)
 - [The gateway's cost per packet](gateway_speed.md)
+- [The gateway's cost with plain IP](gateway_cost.md)
 - [The cost that does not depend on the traffic](idle_cost.md)
 - [The agent's CPU time](agent_cost.md)
 - [Draining after an overload](overload.md)
