@@ -100,17 +100,15 @@ void OverloadController::update_share(QueueDelays delays, TimePoint now) {
 void OverloadController::update_sample(QueueDelays delays, Duration up_delay, Duration idle_time, Duration elapsed,
                                        TimePoint now) {
   const Duration delay = std::max(delays.down, up_delay);
-  const bool is_long =
-      elapsed >= std::max(min_stall_duration, stall_factor * std::exchange(iteration_duration_, elapsed));
-  if (is_long) stall_backlog_end_time_ = now + elapsed / 2;
-  const bool is_stall = (is_long && get_longer_delay(delays) < max_stall_backlog_delay) ||
-                        (now < stall_backlog_end_time_ && delays.up_backlog_count > 0);
+  const bool is_long = elapsed >= stall_factor * std::exchange(iteration_duration_, elapsed);
+  if (is_long && elapsed >= min_sample_duration) stall_backlog_end_time_ = now + elapsed / 2;
+  const bool is_stall = is_long && elapsed >= min_stall_duration && get_longer_delay(delays) < max_stall_backlog_delay;
   if (delay < target_delay / 2 || is_stall || to_seconds(idle_time) > max_idle_share * to_seconds(elapsed) ||
       now < cut_time_ + min_cut_interval) {
     trend_ = {};
     return restart_sample(delays, no_deadline);
   }
-  update_trend(delay, now);
+  update_trend(get_longer_delay(delays), delay, now);
   if (sample_start_time_ == no_deadline) return restart_sample(delays, now);
   const Duration duration = now - sample_start_time_;
   // Long iterations that follow each other are evidence enough, and each one adds much to the backlog.
@@ -140,14 +138,16 @@ void OverloadController::update_sample(QueueDelays delays, Duration up_delay, Du
 
 bool OverloadController::has_steep_backlog(size_t backlog_count, TimePoint now) const {
   const size_t handled_count = up_.sample.size();
-  return backlog_count > sample_start_backlog_count_ + handled_count / 3 &&
+  return sample_start_time_ >= stall_backlog_end_time_ &&
+         backlog_count > sample_start_backlog_count_ + handled_count / 3 &&
          get_backlog_delay(backlog_count, static_cast<double>(handled_count) / to_seconds(now - sample_start_time_)) >=
              2 * target_delay;
 }
 
-void OverloadController::update_trend(Duration delay, TimePoint now) {
-  trend_.rising_update_count = delay >= std::exchange(trend_.delay, delay) ? trend_.rising_update_count + 1 : 0;
-  if (now < trend_.period_end_time) return;
+void OverloadController::update_trend(Duration head_delay, Duration delay, TimePoint now) {
+  trend_.rising_update_count =
+      head_delay >= std::exchange(trend_.delay, head_delay) ? trend_.rising_update_count + 1 : 0;
+  if (now < std::max(trend_.period_end_time, stall_backlog_end_time_)) return;
   const bool is_rising = delay >= std::exchange(trend_.period_start_delay, delay);
   trend_.rising_period_count = is_rising ? trend_.rising_period_count + 1 : 0;
   trend_.period_end_time = now + trend_period;

@@ -103,7 +103,8 @@ class OverloadController {
   void update_sample(QueueDelays delays, Duration up_delay, Duration idle_time, Duration elapsed, TimePoint now);
   // Returns whether the upstream backlog has grown during the sample as fast as at 1.3 times the capacity.
   [[nodiscard]] bool has_steep_backlog(size_t backlog_count, TimePoint now) const;
-  void update_trend(Duration delay, TimePoint now);
+  // `delay` includes the upstream backlog, and `head_delay` does not.
+  void update_trend(Duration head_delay, Duration delay, TimePoint now);
   void restart_sample(QueueDelays delays, TimePoint start_time);
   // Returns the downstream rate at which the sample's bundles would have offered no more than the thread has handled.
   [[nodiscard]] double estimate_fair_rate(QueueDelays delays, TimePoint now);

@@ -137,6 +137,52 @@ TEST_P(OverloadControllerTest, FrequentStallsOfAThreadThatKeepsUpCauseNoLimit) {
   }
 }
 
+// A gateway thread that writes 200 upstream packets per millisecond, and reads its trunks at once.
+class UpstreamBacklogTest : public testing::Test {
+ protected:
+  static constexpr double packets_per_millisecond = 200;
+
+  // `load` is a multiple of the capacity. The owners hold their packets during a stall, and send them one iteration
+  // later.
+  void run_iteration(double load, Duration stall_duration = {}) {
+    const Duration duration = 4ms + stall_duration;
+    now_ += duration;
+    if (stall_duration == 0ms) backlog_count_ += std::exchange(held_count_, 0);
+    held_count_ += static_cast<size_t>(load * packets_per_millisecond * to_milliseconds(duration));
+    const auto count = std::min(backlog_count_, static_cast<size_t>(4 * packets_per_millisecond));
+    for (size_t index = 0; index < count; ++index)
+      controller_.count_upstream_packet(static_cast<BundleId>(random_.generate_uint64() % 500), 300);
+    backlog_count_ -= count;
+    const Duration busy_time = stall_duration + Duration(1ms) * count / static_cast<int>(packets_per_millisecond);
+    controller_.add_busy_time(busy_time);
+    controller_.update_share({.up = busy_time, .up_backlog_count = backlog_count_}, now_);
+  }
+
+  OverloadController controller_{{}};
+  SeededRandom random_{1};
+  TimePoint now_{1s};
+  size_t held_count_ = 0;
+  size_t backlog_count_ = 0;
+};
+
+TEST_F(UpstreamBacklogTest, SuddenOverloadIsLimitedWithinAFewIterations) {
+  for (int count = 0; count < 100; ++count) run_iteration(0.5);
+  for (int count = 0; count < 12; ++count) run_iteration(4);
+  EXPECT_NEAR(controller_.get_share().up_packet_rate, 300, 200);
+}
+
+TEST_F(UpstreamBacklogTest, ShortStallsThatFollowEachOtherCauseNoLimit) {
+  for (int round = 0; round < 300; ++round) {
+    while (backlog_count_ > 0) run_iteration(0.75);
+    for (int count = 0; count < 50; ++count) run_iteration(0.75);
+    for (int stall_count = 0; stall_count < 2; ++stall_count) {
+      run_iteration(0.75, 1ms * (20 + random_.generate_uint64() % 35));
+      for (uint64_t count = 1 + random_.generate_uint64() % 4; count > 0; --count) run_iteration(0.75);
+    }
+    ASSERT_FALSE(controller_.is_limiting()) << round;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Loads, OverloadControllerTest, testing::Combine(testing::Values(1.1, 2, 4), testing::Bool()));
 
 }  // namespace
