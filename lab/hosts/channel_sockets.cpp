@@ -8,6 +8,8 @@ namespace {
 
 // About 300 ms of a channel at 25 Mbit/s.
 constexpr int channel_buffer_size = 1 << 20;
+// A search changes its port many times. Beyond this mean, the oldest ports close early, as in a full NAT.
+constexpr size_t max_retired_sockets_per_channel = 3;
 
 }  // namespace
 
@@ -49,7 +51,10 @@ void ChannelSockets::read_socket(const UdpSocket& socket, const SocketAddress& c
 }
 
 void ChannelSockets::close_retired_sockets(TimePoint now) {
-  for (; !retired_addresses_.empty() && retired_addresses_.front().first <= now; retired_addresses_.pop_front()) {
+  const size_t max_count = max_retired_sockets_per_channel * current_addresses_.size();
+  for (; retired_addresses_.size() > max_count ||
+         (!retired_addresses_.empty() && retired_addresses_.front().first <= now);
+       retired_addresses_.pop_front()) {
     const auto entry = sockets_.extract(retired_addresses_.front().second);
     statistics_.lost_datagram_count += entry.mapped()->get_receive_drop_count();
     loop_.remove_descriptor(entry.mapped()->get_descriptor());
