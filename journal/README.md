@@ -27,6 +27,8 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [A slow host drains itself, and a returned one fills up](slow_hosts.md)
 - [The site repeats where its last terms began](term_starts.md)
 - [Two points of presence](two_points_of_presence.md)
+- [One key for each orphan](one_key_per_orphan.md)
+- [A zone loses power under 40,000 sites](zone_power_loss.md)
 
 ## Gateways and the core
 

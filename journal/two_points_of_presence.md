@@ -30,9 +30,3 @@ Owner and holder now fail together with their zone, so such bundles lose their u
 
 Simulated, with three zones 30 ms apart and 0.1% loss, 1,200 sites and 110 Mbit/s: none of 4,800 joins is refused. The IP bytes between the zones are 27% of
 the delivered ones, against a goal of 20%. Heartbeats and acknowledgements probably weigh more at that low load; the full load was not run.
-
-## Not built: one key for each orphan
-
-An owner's commit writes the bundle's record and a notice. The notice is how a standby knows every epoch that the holder may have admitted,
-so it cannot simply go. One key would need the gateways to watch the bundles' records by shard, and the coordinators watch them by
-partition: the keys would need both in their prefix, which changes the stored layout.
