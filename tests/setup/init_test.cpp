@@ -222,6 +222,7 @@ TEST_F(InitTest, HostsUseTheRoutersOfTheirZoneWhichMeetOnTheBackbone) {
                   "router_backbone_ipv6_address = ['fd00::201', 'fd00::202']"}}),
       directory_.get_path());
   EXPECT_EQ(read_server("core-3").options.zone, "b");
+  EXPECT_THAT(read_whole_file(directory_ / "hosts/core-1/sysctl.conf"), HasSubstr("tcp_congestion_control = bbr\n"));
   EXPECT_EQ(read_gateway_config(ConfigFile(directory_ / "hosts/core-2/gateway.toml")).options.zone, "a");
   EXPECT_EQ(supervisor::read_supervisor_config(ConfigFile(directory_ / "hosts/core-1/ledger.toml")).zone, "a");
   EXPECT_THAT(std::get<IpLinkConfig>(read_core_port("core-3").link).routers,

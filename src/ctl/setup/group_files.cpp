@@ -226,6 +226,13 @@ Files make_host_files(const GroupPlan& plan, const HostPlan& host, const std::fi
                              "# Lets a trunk follow a route that has become longer.\nnet.ipv4.tcp_min_rtt_wlen = 2\n";
     }
   }
+  // etcd's connections use the default. journal/zone_power_loss.md has the measurements.
+  if (!host.zone.empty()) {
+    files["sysctl.conf"] +=
+        "# With CUBIC, a little loss between the zones doubles the time in which the ledger moves a failed zone's "
+        "sites.\n"
+        "-net.ipv4.tcp_congestion_control = bbr\n";
+  }
   if (host.is_gateway) {
     add_config("gateway.toml", zone + format_gateway_config(plan, host));
     files["gateway.ip"] = format_gateway_routes(plan);
