@@ -357,10 +357,13 @@ LossBounds DownstreamCheck::compute_loss_bounds(const LossExcuses& excuses) {
   LossBounds bounds{matcher_.get_delivered_count(), compute_excess(skipped_count_, excused_count), missing_count,
                     missing_count - excused_count, missing_count};
   if (offer_seconds.empty()) return bounds;
-  bounds.details = fmt::format(", offered from {:.3f} to {:.3f} s", offer_seconds.front(), offer_seconds.back());
-  for (const Interval& outage : excuses.get_listed_outages())
-    bounds.details +=
-        fmt::format("; an outage covers {:.3f} to {:.3f} s", to_seconds(outage.begin), to_seconds(outage.end));
+  bounds.details = fmt::format(", offered from {:.3f} to {:.3f} s", std::ranges::min(offer_seconds),
+                               std::ranges::max(offer_seconds));
+  // Each version of the shard's record repeats its outages.
+  std::map<Duration, Duration> outage_starts;
+  for (const Interval& outage : excuses.get_listed_outages()) outage_starts[outage.end] = outage.begin;
+  for (const auto& [end, start] : outage_starts)
+    bounds.details += fmt::format("; an outage covers {:.3f} to {:.3f} s", to_seconds(start), to_seconds(end));
   return bounds;
 }
 

@@ -9,7 +9,6 @@ namespace stackbond::lab {
 CoreSender::CoreSender(const Deployment& deployment, InterruptMeter* interrupt_meter)
     : interrupt_meter_(interrupt_meter),
       routes_(deployment.get_core_router().get_routes()),
-      table_(routes_.get_table()),
       sent_counts_(deployment.get_gateway_count()) {
   const DeploymentOptions& options = deployment.get_options();
   if (options.core_port == CorePortKind::geneve) {
@@ -27,6 +26,7 @@ CoreSender::CoreSender(const Deployment& deployment, InterruptMeter* interrupt_m
 }
 
 void CoreSender::send_packet(ByteView packet) {
+  if (!table_) table_ = routes_.get_table();
   const std::optional<size_t> index = table_->find_gateway(packet);
   if (!index || !table_->is_reachable(*index)) return;
   ++sent_counts_[*index];
@@ -53,7 +53,7 @@ void CoreSender::send_frames() {
 void CoreSender::flush() {
   for (UdpSender& sender : geneve_senders_) sender.flush();
   if (injector_ && !injector_->empty()) send_frames();
-  table_ = routes_.get_table();
+  table_.reset();
 }
 
 }  // namespace stackbond::lab

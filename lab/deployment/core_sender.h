@@ -16,7 +16,8 @@ class CoreSender {
   explicit CoreSender(const Deployment& deployment, InterruptMeter* interrupt_meter = nullptr);
 
   void send_packet(ByteView packet);
-  // The routes change only here, so that a previous gateway receives its packets first.
+  // The routes change only here, so that a previous gateway receives its packets first. The next packet reads them,
+  // because this thread may sleep until then.
   void flush();
 
   // Indexed by gateway.
