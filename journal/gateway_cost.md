@@ -73,7 +73,7 @@ interprocessor interrupt per aggregate. The present one still charges the core's
 
 ## The distance to the roofline
 
-A profile of the whole peak with 24 gateway threads, dilated 28 times, before the last five changes but the thread count. The bound is the review's for kernel sockets, on a faster CPU.
+A profile of the whole peak with 24 gateway threads, dilated 28 times, with batches of 64 and a poll of every shard in each iteration. The bound is the review's for kernel sockets, on a faster CPU.
 
 | Step | ns | Bound |
 |---|---|---|

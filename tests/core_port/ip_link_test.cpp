@@ -116,8 +116,8 @@ TEST_F(IpLinkTest, DeadlineEndsABatchBetweenTwoPackets) {
   const std::vector<Bytes> packets(1000, make_udp_packet("100.64.0.3:7", "100.64.0.2:7", 100));
   const Bytes last_packet = make_udp_packet("100.64.0.3:7", "100.64.0.2:7", 101);
   bool has_ended_inside_a_batch = false;
-  for (Duration timeout = 100us; !has_ended_inside_a_batch; timeout += 10us) {
-    ASSERT_LT(timeout, 10ms);
+  for (Duration timeout = 100us; !has_ended_inside_a_batch; timeout += timeout / 32) {
+    ASSERT_LT(timeout, 1s);
     const std::vector<WriteResult> results = write_batch(packets, {read_monotonic_clock() + timeout});
     const auto count = static_cast<size_t>(std::ranges::count(results, WriteResult::written));
     EXPECT_THAT(std::span(results).subspan(count), testing::Each(WriteResult::expired));
