@@ -84,6 +84,7 @@ ServerSettings parse_servers(const ConfigValue& table, double scale) {
   }
   if (const auto value = table.find("pool_prefix_length"))
     servers.min_pool_prefix_length = value->to_integer<uint8_t>(10, 30);
+  servers.ledger_limit_start = parse_optional_duration(table, "ledger_limit_start_s", 1s);
   if (const auto value = table.find("direct_return")) servers.is_direct_return_enabled = value->to_bool();
   if (const auto value = table.find("publication")) servers.publication = parse_enumerator<Publication>(*value);
   if (const auto value = table.find("seed_bids")) {

@@ -240,6 +240,8 @@ struct ServerSettings {
   std::optional<size_t> shard_count;
   // Each gateway shares its host with the server of its index. Only the simulator sets it.
   bool has_shared_hosts = false;
+  // The simulated ledger writes at any rate until then, so that many sites can dial in little time.
+  Duration ledger_limit_start{};
   // Shrinks each IPv4 pool to this prefix length.
   uint8_t min_pool_prefix_length = 0;
   ZoneSettings zones;

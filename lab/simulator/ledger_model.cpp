@@ -75,6 +75,7 @@ bool LedgerModel::has_majority(size_t member) const {
 
 Duration LedgerModel::enqueue_transaction(const Transaction& transaction) {
   const TimePoint now = events_.get_time();
+  if (now < limit_start_time_) return 0s;
   queue_end_time_ =
       std::max(queue_end_time_, now) + std::max<int64_t>(std::ssize(transaction.writes), 1) * key_write_time;
   return std::max<Duration>(queue_end_time_ - now - batch_time, 0s);

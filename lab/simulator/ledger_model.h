@@ -43,6 +43,8 @@ class LedgerModel {
   // True if `member` is the leader or is connected to it.
   [[nodiscard]] bool can_commit(size_t member) const;
 
+  // Until `time`, no transaction waits.
+  void lift_rate_limit(TimePoint time) { limit_start_time_ = time; }
   // Returns how long `transaction` waits for earlier ones, and reserves its share of the ledger's rate.
   Duration enqueue_transaction(const Transaction& transaction);
   TransactionResult apply_transaction(const Transaction& transaction);
@@ -76,6 +78,7 @@ class LedgerModel {
   bool is_election_queued_ = false;
   Revision revision_ = 0;
   uint64_t transaction_count_ = 0;
+  TimePoint limit_start_time_ = distant_past;
   TimePoint queue_end_time_ = distant_past;
   std::map<std::string, KeyValue, std::less<>> entries_;
   std::vector<std::pair<size_t, Transaction>> delayed_transactions_;

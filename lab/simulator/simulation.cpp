@@ -42,6 +42,7 @@ Simulation::Simulation(SimulationPlan plan, int verbosity)
   provision_sites();
   wait_until_ready();
   origin_ = events_.get_time();
+  group_.infrastructure.ledger.lift_rate_limit(origin_ + plan_.scenario.servers.ledger_limit_start);
   configure_trace(verbosity, [this] { return get_elapsed_time(); });
   follow_shards();
   faults_.emplace(plan_, group_, origin_, [this] { handle_group_change(); });
