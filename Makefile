@@ -86,6 +86,7 @@ bench: build
 	-$(SUDO) bench/matrix.py
 	$(SUDO) bench/efficiency.py $(SCENARIO_DIRECTORY)/efficiency.toml --further-scenarios $(SCENARIO_DIRECTORY)/efficiency_mtu_1500.toml
 	-$(SUDO) bench/overload.py
+	$(SUDO) bench/growth.py
 	$(SUDO) bench/stalls.py $(SCENARIO_DIRECTORY)/overload_calls.toml
 	$(SUDO) bench/data_paths.py $(SCENARIO_DIRECTORY)/efficiency.toml
 

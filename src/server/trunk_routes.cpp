@@ -7,8 +7,8 @@ namespace {
 
 std::vector<SocketAddress> list_successor_addresses(const Directory& directory, ShardId shard_id, bool is_searched) {
   const auto& gateways = directory.get_gateway_threads();
-  const auto [begin, end] =
-      is_searched ? std::pair(gateways.begin(), gateways.end()) : gateways.equal_range(directory.get_standby_id(shard_id));
+  const auto [begin, end] = is_searched ? std::pair(gateways.begin(), gateways.end())
+                                        : gateways.equal_range(directory.get_standby_id(shard_id));
   std::vector<SocketAddress> addresses;
   for (auto entry = begin; entry != end; ++entry)
     addresses.push_back(entry->second[get_thread_index(shard_id, entry->second.size())]);

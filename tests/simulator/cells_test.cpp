@@ -55,5 +55,23 @@ TEST(CellTest, OrphansLeaveTheirCellAndReturn) {
   EXPECT_LT(finish_and_expect_pass(simulation)["server_counters"]["moves_completed"], 200);
 }
 
+// A gateway has trunks from its monitors, its own cell, and the cells of the two shards for which it stands by.
+TEST(CellTest, LargeGroupHasFewConnectionsAndSurvivesARack) {
+  constexpr size_t server_count = 64;
+  SimulationPlan plan = make_cell_plan(server_count, 2 * server_count, 3500ms);
+  plan.scenario.servers.shard_count = server_count / 2;
+  add_fault(plan, FaultKind::server_crash, 1500ms, std::nullopt, {1, 2, 3, 4, 5, 6, 7, 8, 9, 10});
+  add_fault(plan, FaultKind::gateway_crash, 1500ms, std::nullopt);
+  Simulation simulation(plan);
+  simulation.run_until(1200ms);
+  for (size_t index = 0; index < server_count / 4; ++index) {
+    const management::GatewayStatus status = simulation.query_process(get_gateway_host(index)).value().gateway();
+    EXPECT_THAT(status.trunk_count(), testing::AllOf(testing::Ge(8), testing::Le(8 + 3 * 5)));
+    ASSERT_EQ(status.shards_size(), 2);
+    EXPECT_EQ(status.shards(0).witness_ids_size(), 24);
+  }
+  EXPECT_LT(finish_and_expect_pass(simulation)["longest_stall_ms"], 2000);
+}
+
 }  // namespace
 }  // namespace stackbond::lab
