@@ -152,7 +152,9 @@ TimePoint BundleMover::start_refill_move() {
   }
   if (context_.now < next_refill_time_) return next_refill_time_;
   BidBook& bid_book = environment_.bid_book;
-  if (!bid_book.ensure_fresh_bids({.kind = AuctionKind::separation})) return bid_book.get_round_deadline();
+  // A sample may lack this server.
+  AuctionCriteria criteria{.kind = AuctionKind::separation, .owner_id = context_.self_id};
+  if (!bid_book.ensure_fresh_bids(criteria)) return bid_book.get_round_deadline();
   std::set<ShardId> shard_ids;
   for (const auto& [bundle_id, bundle] : ownership_.get_bundles()) {
     if (is_refill_candidate(bundle_id, bundle)) shard_ids.insert(bundle.get_shard_id());
@@ -162,7 +164,7 @@ TimePoint BundleMover::start_refill_move() {
   std::ranges::copy_if(shard_ids, std::back_inserter(stray_ids), [this](ShardId shard_id) {
     return !std::ranges::binary_search(directory_.get_cell_ids(shard_id), context_.self_id);
   });
-  AuctionCriteria criteria{.kind = AuctionKind::separation, .requires_cell_bids = !stray_ids.empty()};
+  criteria.requires_cell_bids = !stray_ids.empty();
   if (!stray_ids.empty()) criteria.shard_id = stray_ids[stray_index_ % stray_ids.size()];
   if (!bid_book.ensure_fresh_bids(criteria)) return bid_book.get_round_deadline();
   const auto try_start = std::bind_front(&BundleMover::try_start_refill_move, this);
