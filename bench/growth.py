@@ -23,9 +23,8 @@ SITES_PER_SERVER = 4
 SERVERS_PER_GATEWAY = 8
 # The lab prints its first progress line at this time.
 MEASUREMENT_START_S = 5
-MEASUREMENT_S = 1.5
-FAULT_START_S = 7
-TCP_ESTABLISHED = "01"
+MEASUREMENT_S = 1
+FAULT_START_S = 8
 
 
 def build_scenario(server_count: int, options: argparse.Namespace) -> Table:
@@ -53,14 +52,17 @@ def read_cpu_seconds(process: Path) -> float:
 
 
 def count_connections(process: Path) -> int:
-    """Each host has its own network namespace. A member of the ledger shares a server's, and does not count."""
-    sockets = {descriptor.readlink().name for descriptor in (process / "fd").iterdir() if descriptor.exists()}
-    rows = [line.split() for line in (process / "net/tcp").read_text().splitlines()[1:]]
-    return sum(row[3] == TCP_ESTABLISHED and f"socket:[{row[9]}]" in sockets for row in rows)
+    """Each host has its own network namespace."""
+    names, values = (line.split() for line in (process / "net/snmp").read_text().splitlines() if line.startswith("Tcp"))
+    return int(values[names.index("CurrEstab")])
 
 
 def measure_hosts(lab_id: int, time_dilation: int) -> list[str]:
     roles = [list_processes(lab_id, program) for program in ("stackbond-server", "stackbond-gateway")]
+    # The clients of a member of the ledger would count for the server on its host.
+    ledger_namespaces = {(process / "ns/net").readlink() for process in list_processes(lab_id, "etcd")}
+    roles[0] = [process for process in roles[0] if (process / "ns/net").readlink() not in ledger_namespaces]
+    connection_counts = {process: count_connections(process) for processes in roles for process in processes}
     start_time = time.monotonic()
     first_seconds = {process: read_cpu_seconds(process) for processes in roles for process in processes}
     time.sleep(MEASUREMENT_S * time_dilation)
@@ -69,7 +71,7 @@ def measure_hosts(lab_id: int, time_dilation: int) -> list[str]:
                 for process, seconds in first_seconds.items()}
     columns = []
     for processes in roles:
-        counts = [count_connections(process) for process in processes]
+        counts = [connection_counts[process] for process in processes]
         loads = [percents[process] for process in processes]
         columns += [f"{statistics.mean(counts):.0f}, {max(counts)}", f"{statistics.mean(loads):.1f}, {max(loads):.1f}"]
     return columns
