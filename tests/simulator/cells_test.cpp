@@ -55,7 +55,8 @@ TEST(CellTest, OrphansLeaveTheirCellAndReturn) {
   EXPECT_LT(finish_and_expect_pass(simulation)["server_counters"]["moves_completed"], 200);
 }
 
-// A gateway has trunks from its monitors, its own cell, and the cells of the two shards for which it stands by.
+// A gateway has trunks from its monitors, its own cell, and the cells of the up to three shards for which it stands
+// by. A cell has at most five servers.
 TEST(CellTest, LargeGroupHasFewConnectionsAndSurvivesARack) {
   constexpr size_t server_count = 64;
   SimulationPlan plan = make_cell_plan(server_count, 2 * server_count, 3500ms);
@@ -66,7 +67,7 @@ TEST(CellTest, LargeGroupHasFewConnectionsAndSurvivesARack) {
   simulation.run_until(1200ms);
   for (size_t index = 0; index < server_count / 4; ++index) {
     const management::GatewayStatus status = simulation.query_process(get_gateway_host(index)).value().gateway();
-    EXPECT_THAT(status.trunk_count(), testing::AllOf(testing::Ge(8), testing::Le(8 + 3 * 5)));
+    EXPECT_THAT(status.trunk_count(), testing::AllOf(testing::Ge(8), testing::Le(8 + 4 * 5)));
     ASSERT_EQ(status.shards_size(), 2);
     EXPECT_EQ(status.shards(0).witness_ids_size(), 24);
   }
