@@ -67,3 +67,30 @@ Simulated, in batches on seven successive builds up to the new placement, becaus
 | `core` | 19,000 | 35 | 2: the hidden dead bucket | 1: 1102003983, since fixed | 14, since fixed |
 
 The last 9,500 had only late seeds. 1,000 `zones` seeds had 12 late ones and nothing else. All ran before the excuse for hidden packets was narrowed. 50,000 of each kind remain to be run.
+
+## New seeds after the changes for zones
+
+Simulated, on a busy machine. A profile of the simulator was flat: its largest function took 3% of the 0.4 s of CPU time per seed.
+
+| Build | Plans | First seed | Seeds | Late | Other failures |
+|---|---|---|---|---|---|
+| f5f03d77, before the changes | `zones` | 2001000001 | 3,000 | 50 | `uncounted_loss` in 2001001185 and 2001002925, both fixed |
+| | `faults` | 2002000001 | 5,000 | 25 | `missing_profile` in 2002004776, a profile's rollback after an outage of 62 s |
+| | `drains` | 2003000001 | 3,000 | 0 | |
+| Between that and 6ccea713 | `zones` | 2004000001 | 4,000 | 59 | |
+| | `faults` | 2005000001 | 4,000 | 19 | `uncounted_loss` in 2005000454, fixed |
+| About 6ccea713 | `core` | 2006000001 | 2,000 | 2 | `acknowledged_lost` in 2006000925, fixed; two of the table below |
+| | `zones` | 2007000001 | 4,000 | 48 | |
+| With the faster flow test | `core` | 2008000001 | 5,000 | 15 | Two of the table below |
+| | `zones` | 2009000001 | 5,000 | 69 | |
+
+In 2006000925 a restarted gateway got shards before its idle flow test had found a dead hash bucket. A path's first 100 flows are now tested at the highest rate, and
+the reduced plan passes 16 of 16 seeds instead of 9.
+
+These seeds, `core` except for the last, have a few uncounted packets inside a documented limit. The checker reports them, and was not given a wider excuse.
+
+| Seeds | Cause |
+|---|---|
+| 2006001672, 2008001278 | A dead bucket ends 290 or 46 ms after its router returns, too soon for a detection. The checker counts that time from the bucket's failure. |
+| 2006001047, 2008001683 | A delayed router lacks the shard's route for 20 or 40 ms, long after the change that caused it. |
+| 2004001275, on later builds | A standby drops packets, and its whole zone crashes within 160 ms, while the other zone is cut off. The listed outage covers them. |
