@@ -1,7 +1,6 @@
 #include "ledger/site_tallies.h"
 
 #include <boost/container/static_vector.hpp>
-#include <ranges>
 
 #include "ledger/site_log.h"
 
@@ -34,7 +33,8 @@ void SiteTallies::add_record(const ledger::BundleRecord& record, BundleState sta
   count_site({.region = region}, log.offline_time());
   // Each sort of channel, with the start of the outage of any such channel.
   boost::container::static_vector<std::pair<TallyKey, uint32_t>, max_channel_count> sorts;
-  for (const ledger::ChannelRecord& channel : log.channels() | std::views::take(max_channel_count)) {
+  for (const ledger::ChannelRecord& channel : log.channels()) {
+    if (sorts.size() == max_channel_count) break;
     const bool is_named = !channel.carrier().empty() || !channel.kind().empty();
     const TallyKey key{channel.carrier(), channel.kind(), is_named ? "" : channel.interface(), region};
     if (key.is_whole_site() || (channel.failure() != 0 && channel.outage_start_time() == 0)) continue;

@@ -164,19 +164,28 @@ void AddressAllocator::load_network(uint32_t ipv4_address) {
     load_addresses({format_network(ipv4_address)});
 }
 
+std::vector<std::reference_wrapper<AddressAllocator::Block>> AddressAllocator::select_blocks(
+    const std::string& pool_name) {
+  std::vector<std::reference_wrapper<Block>> blocks;
+  blocks.reserve(blocks_.size());
+  for (Block& block : blocks_) {
+    if (pools_[block.pool_index].offers_addresses(pool_name)) blocks.emplace_back(block);
+  }
+  return blocks;
+}
+
 std::tuple<bool, int64_t, uint32_t, uint32_t> AddressAllocator::rank_block(const Block& block) {
   return {block.is_exhausted(), block.max_event_time, shard_bound_counts_[block.layout.shard_id], block.bound_count};
 }
 
 void AddressAllocator::load_next_candidates(size_t count) {
   if (has_all_bindings_ || count < 2) return;
-  std::vector<const Block*> blocks;
-  for (const Block& block : select_blocks("")) blocks.push_back(&block);
-  std::ranges::stable_sort(blocks, {}, [this](const Block* block) { return rank_block(*block); });
+  auto blocks = select_blocks("");
+  std::ranges::stable_sort(blocks, {}, [this](const Block& block) { return rank_block(block); });
   std::vector<std::string> networks;
   std::vector<std::string> event_prefixes;
   for (size_t index = 0; index < count && !blocks.empty(); ++index) {
-    const Block& block = *blocks[index % blocks.size()];
+    const Block& block = blocks[index % blocks.size()];
     const auto address =
         static_cast<uint32_t>(block.layout.ipv4_prefix.address.to_ipv4() + block.next_offset + index / blocks.size());
     if (loaded_networks_.insert(address >> 8).second) networks.push_back(format_network(address));
@@ -190,17 +199,17 @@ void AddressAllocator::load_next_candidates(size_t count) {
 }
 
 std::optional<AddressBinding> AddressAllocator::allocate_after_cursors(const std::string& pool_name) {
-  for (auto blocks = select_blocks(pool_name);;) {
-    const auto block =
-        std::ranges::min_element(blocks, {}, [this](const Block& candidate) { return rank_block(candidate); });
-    if (block == blocks.end() || block->is_exhausted()) return std::nullopt;
-    while (!block->is_exhausted()) {
-      const AddressBinding binding = make_binding(*block, block->next_offset++);
+  for (const auto blocks = select_blocks(pool_name); !blocks.empty();) {
+    Block& block = std::ranges::min(blocks, {}, [this](const Block& candidate) { return rank_block(candidate); });
+    if (block.is_exhausted()) break;
+    while (!block.is_exhausted()) {
+      const AddressBinding binding = make_binding(block, block.next_offset++);
       const std::optional<int64_t> release_time = find_release_time(binding);
-      if (!release_time || release_time > block->max_event_time) continue;
+      if (!release_time || release_time > block.max_event_time) continue;
       if (propose_address(binding.addresses.ipv4_address, {})) return binding;
     }
   }
+  return std::nullopt;
 }
 
 AddressBinding AddressAllocator::make_binding(const Block& block, uint32_t offset) const {

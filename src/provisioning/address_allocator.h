@@ -5,7 +5,6 @@
 
 #include <map>
 #include <optional>
-#include <ranges>
 #include <string>
 #include <vector>
 
@@ -88,11 +87,7 @@ class AddressAllocator {
   std::optional<AddressBinding> allocate_for_shard(ShardId shard_id, const std::string& pool_name);
   // Restarts the search among the half of the free addresses that were freed first. Returns false if none is free.
   bool rewind_cursors(const std::string& pool_name);
-  [[nodiscard]] auto select_blocks(const std::string& pool_name) {
-    return blocks_ | std::views::filter([this, pool_name](const Block& block) {
-             return pools_[block.pool_index].offers_addresses(pool_name);
-           });
-  }
+  std::vector<std::reference_wrapper<Block>> select_blocks(const std::string& pool_name);
   // Returns the time of the address's latest event, 0 if it has none, and nothing unless the address is free.
   std::optional<int64_t> find_release_time(const AddressBinding& binding);
   // Reads the history of the /24 network of `ipv4_address`.

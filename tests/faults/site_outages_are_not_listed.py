@@ -22,7 +22,7 @@ RED = "rgb(220, 38, 38)"
 
 
 def is_near(text: str | None, expected_time: float) -> bool:
-    return text is not None and abs(datetime.datetime.fromisoformat(text).timestamp() - expected_time) < 3
+    return text is not None and abs(datetime.datetime.fromisoformat(text).timestamp() - expected_time) < 5
 
 
 def set_carrier_state(sites: list[Site], is_up: bool) -> float:

@@ -58,7 +58,7 @@ TEST_F(PrefixDelegatorTest, ARenumberingWithdrawsTheFormerPrefixAtTheNextRenewal
   delegator_.set_prefix({dhcp::site_prefix.first_subnet + 0x100, 56}, 60);
   EXPECT_THAT(get_leases(), IsEmpty());
   const Bytes answer = send_message(dhcp::renew, 1, former_prefix).value();
-  EXPECT_FALSE(std::ranges::search(answer, dhcp::make_prefix_option(former_prefix)).empty());
+  EXPECT_THAT(to_byte_string(answer), testing::HasSubstr(to_byte_string(dhcp::make_prefix_option(former_prefix))));
   EXPECT_EQ(get_leases().at(0).prefix.address.get_word(0), former_prefix.address.get_word(0) + 0x100);
 }
 
