@@ -106,7 +106,9 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [A worker's kernel time](server_io.md)
 - [Sending Ethernet frames](frame_socket.md)
 - [Batching dense flows](send_batching.md)
+- [Longer batches on a busy worker](batch_level.md)
 - [Coalescing writes to peers](write_coalescing.md)
+- [One write per tunnel](tunnel_batches.md)
 - [GSO, GRO and steering to workers](udp_batching_and_steering.md)
 - [The gateway's cost per packet](gateway_speed.md)
 - [The gateway's cost with plain IP](gateway_cost.md)

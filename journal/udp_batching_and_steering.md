@@ -20,7 +20,7 @@ The options were not timed against each other.
 
 - A site's flow belongs to one bundle, so GRO is safe on the published address.
 - One tunnel flow carries datagrams for every worker of the peer. The sender starts a new GSO batch when the selector
-  changes, and a server with several workers turns GRO off on its tunnel sockets.
+  changes, and a server with several workers turned GRO off on its tunnel sockets, until [tunnel_batches.md](tunnel_batches.md).
 - `SO_REUSEPORT` would let a second server, started by mistake, take a share of the first one's datagrams. An exclusive
   bind before the shared ones makes that an error.
 - The kernel does not fragment GSO segments; it rejects the batch. Tunnel datagrams above `fabric_mtu` are therefore sent
