@@ -93,6 +93,7 @@ void AgentLink::apply_rate_plan() {
   ByteReader reader(get_attachments().get_peer_value());
   const auto kilobits_per_second = reader.read<uint32_t>();
   set_rate_limit(reader.is_valid() ? kilobits_per_second - kilobits_per_second / 256 : 0);
+  get_sender().set_fair_share(get_attachments().get_peer_load().has_fair_share);
 }
 
 void AgentLink::apply_count_mark() {
@@ -134,7 +135,7 @@ void AgentLink::apply_role_frames(const Frames& frames, TimePoint /*now*/) {
   if (frames.attachment) {
     apply_rate_plan();
     apply_count_mark();
-    apply_owner_lateness(get_attachments().is_peer_late());
+    apply_owner_lateness(get_attachments().get_peer_load().is_late);
   }
   if (frames.hints) hints_ = *frames.hints;
   if (frames.probe_request != 0) path_manager_.handle_probe_request(frames.probe_request);

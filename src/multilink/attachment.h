@@ -18,7 +18,7 @@ class AttachmentExchange {
     peer_value_.clear();
     peer_agent_version_.clear();
     peer_version_ = 0;
-    is_peer_late_ = false;
+    peer_load_ = {};
   }
 
   void set_value(ByteView value, TimePoint now) {
@@ -29,8 +29,8 @@ class AttachmentExchange {
   }
 
   // At an owner. Returns whether that is a change.
-  bool set_late(bool is_late, TimePoint now) {
-    if (std::exchange(is_late_, is_late) == is_late) return false;
+  bool set_load(OwnerLoad load, TimePoint now) {
+    if (std::exchange(own_load_, load) == load) return false;
     ++own_version_;
     change_time_ = now;
     return true;
@@ -49,7 +49,7 @@ class AttachmentExchange {
   [[nodiscard]] const TermStarts& get_term_starts() const { return term_starts_; }
   [[nodiscard]] bool is_confirmed() const { return change_time_ == no_deadline; }
   [[nodiscard]] AttachmentFrame make_frame() const {
-    return {own_version_, own_value_, site_totals_, own_agent_version_, term_starts_, is_late_};
+    return {own_version_, own_value_, site_totals_, own_agent_version_, term_starts_, own_load_};
   }
   // The frame that was sent at `send_time` has arrived.
   void confirm_frame(TimePoint send_time) {
@@ -59,7 +59,7 @@ class AttachmentExchange {
   void apply_frame(const AttachmentFrame& frame) {
     if (frame.version <= peer_version_) return;
     peer_version_ = frame.version;
-    is_peer_late_ = frame.is_late;
+    peer_load_ = frame.owner_load;
     peer_value_.assign(frame.value.begin(), frame.value.end());
     peer_agent_version_.assign(frame.agent_version.begin(), frame.agent_version.end());
   }
@@ -67,7 +67,7 @@ class AttachmentExchange {
   // It is empty until the peer has sent one.
   [[nodiscard]] ByteView get_peer_value() const { return peer_value_; }
   [[nodiscard]] ByteView get_peer_agent_version() const { return peer_agent_version_; }
-  [[nodiscard]] bool is_peer_late() const { return is_peer_late_; }
+  [[nodiscard]] OwnerLoad get_peer_load() const { return peer_load_; }
 
  private:
   Bytes own_value_;
@@ -80,8 +80,8 @@ class AttachmentExchange {
   uint64_t peer_version_ = 0;
   // Since when the peer lacks own_value_, or no_deadline.
   TimePoint change_time_ = no_deadline;
-  bool is_late_ = false;
-  bool is_peer_late_ = false;
+  OwnerLoad own_load_;
+  OwnerLoad peer_load_;
 };
 
 }  // namespace stackbond

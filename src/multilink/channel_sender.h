@@ -59,7 +59,7 @@ class ChannelSender {
 
   // Other channels could easily carry what this one does, so a long queue on it counts as a stall.
   void set_replaceable(bool is_replaceable) { is_replaceable_ = is_replaceable; }
-  // See AttachmentFrame::is_late.
+  // See OwnerLoad::is_late.
   void set_owner_late(bool is_late) { is_owner_late_ = is_late; }
   void set_sparing(bool is_sparing) { controller_.set_sparing(is_sparing); }
   // Sets a constant part of get_failure_cost().

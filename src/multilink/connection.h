@@ -128,7 +128,7 @@ class Connection : protected ReassemblerListener,
   void set_options(const LinkOptions& options);
   // Sets DatagramFlags::batch_level of the following datagrams.
   void announce_batch_level(uint8_t level) { announced_batch_level_ = level; }
-  // See AttachmentFrame::is_late.
+  // See OwnerLoad::is_late.
   void apply_owner_lateness(bool is_late);
 
   [[nodiscard]] const LinkOptions& get_options() const { return options_; }

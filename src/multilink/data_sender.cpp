@@ -13,6 +13,7 @@ constexpr Duration max_recovery_time = 15s;
 // While channels work, no packet stays queued for longer than this, even if its flow is shrinking.
 // It keeps the backlog of an outage up to the resume limit.
 constexpr Duration max_queue_delay = 3s;
+constexpr Duration max_fair_share_queue_delay = 800ms;
 // A light load stays on its channel until another is faster by the first value, or its delay rises by the second.
 constexpr Duration light_route_hysteresis = 3ms;
 constexpr Duration max_light_route_delay_rise = 27500us;
@@ -308,7 +309,8 @@ PacketSource::Context DataSender::prepare_queue(const ChannelSender& fastest, co
   const TimePoint abandon_before = now - std::max(repair_deadline, 3 * fastest.get_feedback_delay(now));
   QueueLimits current_limits =
       now < recovery_end_time_ ? QueueLimits{.target = 1000s, .max_priority_delay = 1000s} : queue_limits_;
-  if (now - outage_end_time_ > max_queue_delay) current_limits.max_delay = max_queue_delay;
+  if (now - outage_end_time_ > max_queue_delay)
+    current_limits.max_delay = has_fair_share_ ? max_fair_share_queue_delay : max_queue_delay;
   // Otherwise a queue that the rate limit causes would count as short until PreloadBudget stops the preloading.
   if (current_limits.needs_tail_drop) {
     current_limits.target_bytes = static_cast<size_t>(std::min(

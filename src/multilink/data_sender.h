@@ -52,6 +52,8 @@ class DataSender {
   // Makes every retained packet pending.
   void start_term(TimePoint now);
   // Call it when a channel is opened or changes its policy.
+  // See OwnerLoad.
+  void set_fair_share(bool has_fair_share) { has_fair_share_ = has_fair_share; }
   void invalidate_schedule() { light_route_.reset(); }
   // A handover has paused the link, so a long queue is no sign of congestion for a while.
   void expect_backlog(TimePoint now);
@@ -119,6 +121,7 @@ class DataSender {
   DatagramOutput& output_;
   PacketSource source_;
   bool is_agent_;
+  bool has_fair_share_ = false;
   bool is_parity_accepted_;
   // Ends with each maintenance, and with each change of the channels.
   std::optional<LightRoute> light_route_;

@@ -68,9 +68,9 @@ void OwnerLink::announce_policies(uint32_t kilobits_per_second, std::optional<Ou
   request_poll();
 }
 
-void OwnerLink::announce_lateness(bool is_late, TimePoint now) {
-  if (!get_attachments().set_late(is_late, now)) return;
-  apply_owner_lateness(is_late);
+void OwnerLink::announce_load(OwnerLoad load, TimePoint now) {
+  if (!get_attachments().set_load(load, now)) return;
+  apply_owner_lateness(load.is_late);
   has_unsent_rate_plan_ = true;
 }
 

@@ -26,8 +26,8 @@ class OwnerLink final : public Connection {
   void request_probe(ChannelIndex index);
   // Lengthens the batches of both directions. See BatchTimer.
   void set_batch_level(uint8_t level);
-  // Lengthens the timeouts of both ends. See AttachmentFrame::is_late.
-  void announce_lateness(bool is_late, TimePoint now);
+  // Call it before a poll, which tells the agent.
+  void announce_load(OwnerLoad load, TimePoint now);
   // Tells the agent the rate at which its packets are policed (0 means no limit) and, within about a second, the outage
   // policy.
   void announce_policies(uint32_t kilobits_per_second, std::optional<OutagePolicy> outage_policy, TimePoint now);

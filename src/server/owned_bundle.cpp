@@ -215,7 +215,7 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
                                   .first_receive_sequence = position_->get_position()};
   link_ = std::make_unique<OwnerLink>(environment_.options.link, parameters, environment_.pool,
                                       static_cast<LinkListener&>(*this), now);
-  is_late_ = false;
+  load_ = {};
   link_->get_preload_budget() = preload_budget_;
   link_->set_write_bound(write_bound_.bound, write_bound_.deadline);
   if (!position_->get_position()) link_->set_unwritten_terms(list_unwritten_terms(account_.get_terms(generation_)));
@@ -329,7 +329,9 @@ void OwnedBundle::poll_upstream_throttle(TimePoint now) {
   if (upstream_throttle_.update_limit(share, sent_count_, now)) announce_policies(now);
   const bool is_late =
       environment_.overload.is_limiting() || environment_.lateness.is_late(now) || lateness_.is_late(now);
-  if (std::exchange(is_late_, is_late) != is_late) link_->announce_lateness(is_late, now);
+  const uint32_t kbps = upstream_throttle_.get_kbps();
+  const OwnerLoad load{is_late, kbps != 0 && kbps == select_lower_rate(rate_plan_.up_kbps, kbps)};
+  if (std::exchange(load_, load) != load) link_->announce_load(load, now);
   if (upstream_throttle_.take_call_notice(now)) send_call_notices(now);
 }
 

@@ -198,7 +198,7 @@ class OwnedBundle final : private LinkListener {
   bool is_restricted_ = false;
   bool has_speed_step_ = false;
   // What the link has announced.
-  bool is_late_ = false;
+  OwnerLoad load_;
   // When the packets that a handover returned to the gateway were first queued, in reverse order. If this owner
   // continues, they arrive before any other packet and keep their age, so that the limit on the queue delay holds.
   std::vector<TimePoint> returned_enqueue_times_;

@@ -31,7 +31,9 @@ constexpr uint8_t parity_marker = 5;
 constexpr uint8_t site_totals_marker = 2;
 constexpr uint8_t term_starts_marker = 3;
 constexpr uint8_t agent_version_marker = 16;
-constexpr uint8_t lateness_marker = 17;
+constexpr uint8_t owner_load_marker = 17;
+constexpr uint8_t late_bit = 0x01;
+constexpr uint8_t fair_share_bit = 0x02;
 
 constexpr uint64_t usage_unit = 1024;
 // Five bytes of a varint.
@@ -198,7 +200,10 @@ AttachmentFrame read_attachment(ByteReader& reader) {
   }
   if (marker == agent_version_marker)
     frame.agent_version = reader.read_bytes(read_varint(reader, max_agent_version_size));
-  frame.is_late = marker == lateness_marker;
+  if (marker == owner_load_marker) {
+    const auto bits = reader.read<uint8_t>();
+    frame.owner_load = {(bits & late_bit) != 0, (bits & fair_share_bit) != 0};
+  }
   return frame;
 }
 
@@ -393,7 +398,10 @@ void write_frame(const AttachmentFrame& frame, ByteWriter& writer) {
         write_varint(value, writer);
     }
   }
-  if (frame.is_late) writer.write(lateness_marker);
+  if (const OwnerLoad load = frame.owner_load; load != OwnerLoad()) {
+    writer.write(owner_load_marker);
+    writer.write(static_cast<uint8_t>((load.is_late ? late_bit : 0) | (load.has_fair_share ? fair_share_bit : 0)));
+  }
   if (frame.agent_version.empty()) return;
   writer.write(agent_version_marker);
   write_varint(frame.agent_version.size(), writer);

@@ -163,6 +163,15 @@ struct UsageFrame {
   std::array<ChannelUsage, max_channel_count> channels{};
 };
 
+struct OwnerLoad {
+  // Datagrams wait at the servers, so the timeouts of both ends must be longer.
+  bool is_late = false;
+  // The upstream rate limit is a fair share. The agent keeps only a short backlog, which ends soon after the overload.
+  bool has_fair_share = false;
+
+  friend bool operator==(const OwnerLoad&, const OwnerLoad&) = default;
+};
+
 // The last frame of a datagram. Release 0.2.0 takes it for padding.
 struct AttachmentFrame {
   // Rises with each change, so that a reordered frame is ignored.
@@ -175,8 +184,8 @@ struct AttachmentFrame {
   ByteView agent_version;
   // Likewise.
   TermStarts term_starts;
-  // Only from an owner, and padding for release 0.3.0. Datagrams wait at the servers, so the timeouts must be longer.
-  bool is_late = false;
+  // Only from an owner, and padding for release 0.3.0.
+  OwnerLoad owner_load;
 };
 
 // A part of a document of site_documents.h. It is the last frame of a datagram, and release 0.3.0 takes it for padding.

@@ -7,7 +7,7 @@ namespace {
 class LateOwnerTest : public LinkPairTest {
  protected:
   void announce_lateness(bool is_late) {
-    pair->get_owner_link().announce_lateness(is_late, pair->get_time());
+    pair->get_owner_link().announce_load({.is_late = is_late}, pair->get_time());
     pair->run_for(1s);
   }
 
@@ -66,6 +66,18 @@ TEST_P(LateOwnerTest, CallDoesNotWaitForTheRateLimitAndTheOtherFlowsGetTheRest) 
   for (const UdpFlow& flow : udp_flows) bytes += flow.get_delivered_bytes();
   EXPECT_NEAR(static_cast<double>(bytes - earlier_bytes) * 8 / 10'000, limit_kbps, 5);
   expect_complete(call);
+}
+
+TEST_P(LateOwnerTest, OnlyAnAgentShortensItsBacklogUnderAFairShare) {
+  start({make_channel(20, 20, 10ms)});
+  OwnerLink& owner = pair->get_owner_link();
+  owner.set_rate_limit(500);
+  owner.announce_policies(500, std::nullopt, pair->get_time());
+  owner.announce_load({.has_fair_share = true}, pair->get_time());
+  pair->run_for(4s);
+  const UdpFlow& flow = add_udp_flow(sender, 5);
+  pair->run_for(2500ms);
+  EXPECT_EQ(flow.get_delay(100) < 900ms, sender == Side::agent);
 }
 
 INSTANTIATE_TEST_SUITE_P(Directions, LateOwnerTest, testing::ValuesIn(both_sides), name_direction);
