@@ -32,7 +32,7 @@ NORMAL_LOAD = 0.5
 # A step's bytes in flight at its ends limit the precision.
 MIN_STEP_DELIVERY_RATIO = 0.98
 STEP_FACTOR = 1.14
-STEP_COUNT = 15
+STEP_COUNT = 17
 STEP_S = 2
 
 
@@ -45,10 +45,10 @@ class Mix:
     max_mbps: float
 
 
-MIXES = {"downloads": Mix(0.075, LARGE_PACKETS, ACKNOWLEDGEMENTS, 6000),
-         "uploads": Mix(0.9, ACKNOWLEDGEMENTS, LARGE_PACKETS, 4500),
-         "symmetric": Mix(0.5, LARGE_PACKETS, LARGE_PACKETS, 5000),
-         "small": Mix(0.5, SMALL_PACKETS, SMALL_PACKETS, 350)}
+MIXES = {"downloads": Mix(0.075, LARGE_PACKETS, ACKNOWLEDGEMENTS, 9000),
+         "uploads": Mix(0.9, ACKNOWLEDGEMENTS, LARGE_PACKETS, 6500),
+         "symmetric": Mix(0.5, LARGE_PACKETS, LARGE_PACKETS, 7500),
+         "small": Mix(0.5, SMALL_PACKETS, SMALL_PACKETS, 600)}
 
 
 @dataclass(frozen=True)
