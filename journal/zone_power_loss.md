@@ -52,4 +52,10 @@ Two of six runs of `zone_crash` had 1,691 and 804 uncounted packets, one for eac
 | The lab applies the fault slowly | Pauses of the whole lab: none |
 | One generator thread sends with the routes from before its stall | Stopping one thread for 250 ms across the route change: 496 and 785 uncounted packets, all offered as it resumed. |
 
-The generator read the core's routes before it slept, and now reads them with the first packet of a batch. The six runs did not record the packets' times, so that cause fits them and is not proved for them.
+That was a defect of the lab: the generator read the core's routes before it slept. It now reads them with the first packet of a batch. But it did not explain why three of the five named sites were the same with two seeds.
+
+With the packets' times in the checker's message, 2 of about 12 small runs on crowded CPUs showed a second cause, in the product. Some shards lost 30 to 40 ms of packets during the takeover, and
+the gateways' `unknown_destination_packets` matched: 89 against 81. A gateway that had been a shard's standby at the group's start still counted as having its replica. When the real standby was slow,
+it tried a takeover too, announced the shard meanwhile, and knew none of the subscribers that were added since. The simulator adds all subscribers before the start, so no seed could show it.
+
+A gateway that acquires a shard without a current replica now keeps a route that it has, and adds none before it has read the addresses. Which of the two causes the six large runs had is not recorded.

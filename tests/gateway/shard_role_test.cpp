@@ -343,9 +343,11 @@ TEST_F(ShardRoleTest, ThirdGatewayReadsTheLedgerIfTheHolderFailsWithItsStandby) 
   EXPECT_EQ(group.read_shard().source(), ledger::ShardRecord::LEDGER);
 }
 
-TEST_F(ShardRoleTest, FormerStandbyKeepsItsRouteWhileItLoadsTheAccounts) {
+TEST_F(ShardRoleTest, FormerStandbyAnnouncesOnceAndOnlyWhenItKnowsTheNewSubscribers) {
   group.store.write_key(make_drain_key(GatewayId{2}), "");
   group.run_for(4s);
+  const IpAddress new_address = IpAddress::from_ipv4(first_pool_address + 1);
+  group.write_subscriber(BundleId{2}, make_subscriber(new_address.to_ipv4()));
   first.gateway.reset();
   group.store.apply_transaction(
       {.writes = {{make_gateway_key(GatewayId{1}), std::nullopt}, {make_drain_key(GatewayId{2}), std::nullopt}}});
@@ -354,9 +356,11 @@ TEST_F(ShardRoleTest, FormerStandbyKeepsItsRouteWhileItLoadsTheAccounts) {
     group.run_for(GatewayGroup::step_duration);
     const bool is_announced = !second.routes.preferred.empty() || second.routes.backup.size() > 1;
     if (announcements.empty() || announcements.back() != is_announced) announcements.push_back(is_announced);
+    if (is_announced) second.gateway->handle_core_packet(make_ip_packet(new_address, new_address));
   }
   EXPECT_EQ(group.read_shard().source(), ledger::ShardRecord::LEDGER);
-  EXPECT_THAT(announcements, ElementsAre(true));
+  EXPECT_THAT(announcements, ElementsAre(false, true));
+  EXPECT_EQ(group.query_gateway(second, {}).gateway().counters().at("unknown_destination_packets"), 0);
 }
 
 TEST_F(ShardRoleTest, PreviousHolderNeverPrefersItselfAgain) {

@@ -18,6 +18,7 @@ class AcquiringRole {
   TimePoint poll();
 
   [[nodiscard]] Incarnation get_tenure() const { return tenure_; }
+  [[nodiscard]] bool lacks_replica() const { return source_ == ledger::ShardRecord::LEDGER; }
   [[nodiscard]] bool is_aborted() const { return predecessor_ && predecessor_->is_aborted(); }
   // Returns false after an abort of the handover, whatever becomes of its commit.
   [[nodiscard]] bool is_committed() const { return shard_.record.get_tenure() == tenure_ && !is_aborted(); }

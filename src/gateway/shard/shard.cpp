@@ -52,7 +52,8 @@ TimePoint Shard::poll() {
   const TimePoint forwarder_time = forward_to_holder();
   const bool has_unread_addresses = follow_addresses();
   expire_routed_prefixes();
-  if (get_announcement().preference == RoutePreference::none) unannounced_time_ = context_.now;
+  is_announced_ = get_announcement().preference != RoutePreference::none;
+  if (!is_announced_) unannounced_time_ = context_.now;
   // The routers may have lost this gateway's routes, and get them back one by one.
   const TimePoint return_time = context_.path.get_any_router_return_time();
   if (is_serving() && return_time < context_.now - timing::progress_timeout) check_sources();
@@ -416,7 +417,9 @@ Shard::Announcement Shard::select_role_announcement() const {
   }
   if (is_awaiting_route_proof()) return {backup, true};
   // A withdrawal during the load could reach a router after the source probes, and it would drop upstream packets.
-  if (state_.replicated_tenure == Incarnation{} && has_had_replica_ && has_role<AcquiringRole>()) return {backup, true};
+  // An old replica lacks the newer subscribers, whose packets a new route would attract uncounted.
+  if (const auto* acquiring = std::get_if<AcquiringRole>(&role_); acquiring != nullptr && acquiring->lacks_replica())
+    return {is_announced_ ? backup : none, true};
   // The routes of a replaced standby would compete with those of the next one.
   const bool is_standby = state_.is_named_standby() && !state_.is_refused_without_ledger();
   // Without the bundles' addresses, this gateway could not count the shard's packets.

@@ -177,6 +177,8 @@ class Shard {
   TimePoint prefix_expiry_time_;
   bool is_diverting_ = false;
   bool has_had_replica_ = false;
+  // At the end of the previous poll.
+  bool is_announced_ = false;
 };
 
 }  // namespace stackbond
