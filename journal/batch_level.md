@@ -36,6 +36,7 @@ per level, if the link's previous packet is recent. A call therefore has up to 6
 | Level 0, 2 and 3, the last without the exemption for real-time flows | At the same time | 5,610, 5,025 and 4,950 ns, with 0.21, 0.12 and 0.09 bursts per packet |
 | Level 3 against 0 in the final code, with the two changes that depend on it | Turns | 4,249 against 5,023 |
 | Payloads are prefetched two packets ahead, into the L2 cache | Turns | -4%. Into the L1 cache, -2%. Four packets ahead gained nothing. |
+| The same for a single flow's backlog, and for the pool blocks that it is copied to | Two profiles of `bench/tcp_efficiency.py` with equal AES-GCM time | -3.7% of the servers in that workload |
 | A packet that joins a backlog causes no poll for 2 ms per level | Turns | -1%, within the noise |
 | A poll does not compare the checkpoint's fields | Turns | -1%, within the noise |
 | Receipts take the peer's only channel without a schedule | Counted | 0.028 schedules per packet fell to 0.008, at about 1.5 us each |
@@ -52,6 +53,7 @@ With the gateways' work and the cells, against the session's first commit, one r
 | 3 servers at the peak's rates, of which one crashes | 14.7 to 11.6 | 0.75 to 1.07 | The longest stall of an orphan fell from 854 to 747 ms. |
 | `small_packets`, at the same time, with 3 ms | 7.3 to 5.1 | 0.065 to 0.088 | 9.5 to 9.9 |
 | `upstream_heavy`, likewise | 6.7 to 5.3 | 0.61 to 0.75 | 9.2 to 10.2 |
+| `upstream_heavy` with the final rule, while the machine was slower | 8.2 to 7.0 | 0.49 to 0.63 | 12.3 to 11.8 |
 | A quarter of `light_sites`, at the same time | 7.6 to 7.3 | 0.186 to 0.205 | 9.1 to 9.5 |
 | The same, one after the other, the new one under `perf` | 7.5 to 9.0 | 0.255 to 0.229 | 9.4 to 10.2 |
 
@@ -70,7 +72,7 @@ With level 3 forced in the simulator, 299 of 300 random fault plans and 60 of 60
 
 ## The distance to the roofline
 
-**The aim is missed: a worker's cost fell by a quarter to a third, not by half.** I expected the cost per batch to dominate. It was about a third of the time.
+**The aim is missed: at the peak's rates a worker's cost fell by a fifth to a third, not by half.** I expected the cost per batch to dominate. It was about a third of the time.
 
 | Part, ns | Before | After | Bound on this machine |
 |---|---|---|---|

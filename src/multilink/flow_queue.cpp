@@ -588,8 +588,8 @@ QueuedPacket FlowQueue::pop_packet(Flow& flow) {
 QueuedPacket FlowQueue::pop_packet(RingBuffer<QueuedPacket>& packets) {
   const QueuedPacket packet = packets.front();
   packets.discard_front(1);
-  // The flows take turns, so the next packet of one leaves later than the next one of the batch.
-  if (const size_t index = &packets == &batch_ ? 1 : 0; index < packets.size() && !packets[index].is_preloaded)
+  // Several flows take turns. Otherwise the next packet leaves too soon for its prefetch.
+  if (const size_t index = backlogged_flow_count_ > 1 ? 0 : 1; index < packets.size() && !packets[index].is_preloaded)
     prefetch_payload(packets[index].data, packets[index].size);
   timed_packet_count_ -= packet.is_timed ? 1 : 0;
   bytes_ -= packet.size;

@@ -2,6 +2,8 @@
 
 #include <new>
 
+#include "base/prefetch.h"
+
 namespace stackbond {
 namespace {
 
@@ -24,6 +26,8 @@ void* PacketPool::allocate_block(size_t packet_size) {
   }
   void* const block = free_list.back();
   free_list.pop_back();
+  // A backlog takes its blocks in a row, and they have left the cache.
+  if (free_list.size() > 1) prefetch_payload(free_list[free_list.size() - 2], get_block_size(packet_size));
   return block;
 }
 
