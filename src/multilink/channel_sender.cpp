@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include "base/address.h"
+#include "multilink/link_options.h"
 
 namespace stackbond {
 namespace {
@@ -13,7 +14,6 @@ constexpr int max_burst_level = 2;
 // A timer that fires up to this late costs no throughput.
 constexpr Duration timer_slack = 2500us;
 constexpr Duration timeout_margin = 15ms;
-constexpr Duration max_return_skew = 70ms;
 constexpr Duration unknown_delay_timeout = 1200ms;
 constexpr Duration max_timeout = 3s;
 // While the owner is late, each timeout is this much longer, and each receipt with progress restarts it. Otherwise the
@@ -252,7 +252,7 @@ Duration ChannelSender::get_data_timeout() const {
   // If a faster channel fails, the receipts move to this one without notice.
   const Duration usual_delay = return_delay_.get_mean();
   const Duration return_delay = reverse_delay_.is_known()
-                                    ? std::clamp(reverse_delay_.get_mean(), usual_delay, usual_delay + max_return_skew)
+                                    ? std::clamp(reverse_delay_.get_mean(), usual_delay, usual_delay + slow_entry_skew)
                                     : usual_delay;
   Duration delay = forward_delay_.get_mean() + 3 * deviation;
   if (is_replaceable_ && is_confirmed()) {

@@ -12,7 +12,6 @@ constexpr Duration max_common_failure_skew = 1s;
 // A channel that has sent nothing for this long may become dormant.
 constexpr Duration min_dormancy_pause = 900ms;
 constexpr Duration floor_interval = 200ms;
-constexpr Duration max_control_skew = 55ms;
 // At 70% loss, a receipt with this many further copies arrives in 94% of the cases.
 constexpr int receipt_copy_count = 7;
 // Over a third of the datagrams that ArrivalLog::count_recent_losses() examines.
@@ -422,7 +421,7 @@ Channel* Connection::select_control_channel(TimePoint now) {
   for (const auto& [candidate, is_slow, threshold] : schedule.assignments) {
     if (candidate.policy != first.policy) continue;
     // A channel that is slow only because of its past failures can replace silent ones.
-    if (is_slow && (selected != nullptr || candidate.delay - candidate.failure_cost > first.delay + max_control_skew))
+    if (is_slow && (selected != nullptr || candidate.delay - candidate.failure_cost > first.delay + slow_exit_skew))
       continue;
     Channel* const channel = channels_.find_channel(candidate.index);
     // The peer's timeouts allow for receipts on a slower channel only while it sends data there.

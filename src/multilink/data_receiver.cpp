@@ -8,14 +8,13 @@ namespace {
 
 // A receipt leaves without delay after this many datagrams.
 constexpr uint32_t max_pending_receipt_count = 128;
-constexpr Duration min_piggyback_interval = 10ms;
 // A peer that sends data at least this often needs no separate datagram for a receipt in normal mode.
 constexpr Duration max_dense_gap = 12ms;
 constexpr Duration min_dense_duration = 100ms;
 // After this long without data, the peer may be unable to send: its channels are stalled, or this end is not running.
 constexpr Duration min_interruption = timing::silence_timeout;
 
-static_assert(min_piggyback_interval + max_dense_gap < get_receipt_delay(ReceiptMode::normal));
+static_assert(immediate_receipt_interval + max_dense_gap < get_receipt_delay(ReceiptMode::normal));
 
 }  // namespace
 
@@ -115,7 +114,7 @@ TimePoint DataReceiver::get_gap_deadline() const {
 
 bool DataReceiver::is_piggyback_due(TimePoint now) const {
   return receipts_.deadline != no_deadline &&
-         now >= std::min(receipts_.deadline, receipts_.last_send_time + min_piggyback_interval);
+         now >= std::min(receipts_.deadline, receipts_.last_send_time + immediate_receipt_interval);
 }
 
 void DataReceiver::write_receipt(OutgoingDatagram& datagram, TimePoint now) {

@@ -10,13 +10,9 @@ constexpr Duration lazy_receipt_pause = get_receipt_delay(ReceiptMode::relaxed);
 // All channels must fail for this long to count as an outage.
 constexpr Duration min_outage_duration = 100ms;
 constexpr Duration max_recovery_time = 15s;
-// While channels work, no packet stays queued for longer than this, even if its flow is shrinking.
-// It keeps the backlog of an outage up to the resume limit.
-constexpr Duration max_queue_delay = 3s;
 constexpr Duration max_fair_share_queue_delay = 800ms;
-// A light load stays on its channel until another is faster by the first value, or its delay rises by the second.
+// A light load stays on its channel until another is faster by this much, or its delay rises by half of slow_exit_skew.
 constexpr Duration light_route_hysteresis = 3ms;
-constexpr Duration max_light_route_delay_rise = 27500us;
 // For this long a failed channel stays in the scheduler's view.
 constexpr Duration grace_time = 200ms;
 constexpr Duration max_use_gap = 10ms;
@@ -288,7 +284,7 @@ void DataSender::set_light_route(const Schedule& schedule, bool has_steady_delay
   });
   if (has_other_work || schedule.duplicate_channel) return;
   const Assignment& first = schedule.assignments.front();
-  Duration max_delay = first.channel.delay + max_light_route_delay_rise;
+  Duration max_delay = first.channel.delay + slow_exit_skew / 2;
   if (schedule.assignments.size() > 1)
     max_delay = std::clamp(schedule.assignments[1].channel.delay, first.channel.delay, max_delay);
   light_route_ = {max_delay + light_route_hysteresis, schedule.queue_limits, first.channel.index, has_real_time_flow(),
@@ -387,6 +383,7 @@ void DataSender::send_parity(const ChannelBurst& burst) {
   if (!group) group = std::make_unique<ParityGroup>(channel.sender.get_next_number(), now);
   if (group->get_count() < min_parity_group_count || now - group->get_start_time() < immediate_receipt_interval) return;
   OutgoingDatagram datagram(channel.sender.get_max_datagram_size());
+  output_.write_common_frames(datagram);
   write_frame(group->make_frame(datagram.writer.get_remaining_size()), datagram.writer);
   // The next group starts after this datagram.
   *group = ParityGroup(channel.sender.get_next_number() + 1, now);

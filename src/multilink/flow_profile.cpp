@@ -36,7 +36,10 @@ void FlowProfile::add_packet(const FlowIdentity& identity, size_t size, float ma
   // A SYN in a tunnel is as small as the smallest packets of voice, and a stream of video has no such pause.
   has_inner_handshake_ = (is_first || gap >= min_sample_duration) && !is_responsive_ && identity.is_timed &&
                          size < 2 * min_voice_packet_size;
-  may_be_tunnel_ = may_be_tunnel_ || has_inner_handshake_;
+  if (has_inner_handshake_) {
+    may_be_tunnel_ = true;
+    packet_count_ = 1;
+  }
   if (is_responsive_ && !identity.is_expedited) {
     has_priority_ = false;
     steady_score_ = 0;

@@ -44,7 +44,7 @@ class FlowProfile {
   [[nodiscard]] bool is_in_slow_start() const { return is_responsive_ && packet_count_ < slow_start_packet_count; }
   // Returns whether the flow's packets may wait for a batch. A short transfer takes a fixed number of round trips.
   [[nodiscard]] bool is_bulk() const {
-    return ((has_full_packet_ && packet_count_ > 8) || mean_gap_ < min_sparse_gap) && !is_in_slow_start();
+    return ((has_full_packet_ && packet_count_ > 8) || mean_gap_ < min_sparse_gap) && !is_in_first_flights();
   }
   // Returns whether the flow is TCP, or has had a handshake of QUIC.
   [[nodiscard]] bool is_responsive() const { return is_responsive_; }
@@ -58,6 +58,9 @@ class FlowProfile {
   static constexpr uint16_t slow_start_packet_count = 1000;
   static constexpr uint8_t max_steady_score = 32;
 
+  [[nodiscard]] bool is_in_first_flights() const {
+    return (is_responsive_ || may_be_tunnel_) && packet_count_ < slow_start_packet_count;
+  }
   void remove_priority();
   void update_priority(size_t size, ShortDuration gap, float max_rate);
   void measure_steadiness(size_t size, ShortDuration gap, float max_rate);

@@ -2,6 +2,7 @@
 
 #include "base/internet_checksum.h"
 #include "base/random.h"
+#include "wire/ip_packet.h"
 
 namespace stackbond {
 namespace {
@@ -10,8 +11,6 @@ using boost::endian::load_big_u16;
 using boost::endian::load_big_u32;
 using boost::endian::load_big_u64;
 
-constexpr size_t ipv4_header_size = 20;
-constexpr size_t ipv6_header_size = 40;
 constexpr size_t tcp_header_size = 20;
 constexpr uint8_t tcp_protocol = 6;
 constexpr uint8_t udp_protocol = 17;

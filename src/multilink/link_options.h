@@ -12,6 +12,12 @@ enum class ChannelPolicy { normal, metered, backup, rationed };
 
 // A sender abandons a repeatedly lost packet no sooner than this after it first sent the packet in the current term.
 inline constexpr Duration repair_deadline = 800ms;
+// While channels work, no packet stays queued for longer than this, even if its flow is shrinking. It keeps the backlog
+// of an outage up to the resume limit.
+inline constexpr Duration max_queue_delay = 3s;
+// A channel becomes slow when its delay exceeds the fastest one's by the first value, until it is below the second.
+inline constexpr Duration slow_entry_skew = 70ms;
+inline constexpr Duration slow_exit_skew = 55ms;
 // A channel counts as live for loss detection until nothing has arrived on it for this long.
 inline constexpr Duration channel_live_timeout = 30s;
 

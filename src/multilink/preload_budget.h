@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "multilink/link_options.h"
 #include "multilink/rate_limiter.h"
 
 namespace stackbond {
@@ -40,18 +41,16 @@ class PreloadBudget {
 
   // Returns whether a packet of a queue of `queued_bytes` may be preloaded.
   bool check_queue(size_t queued_bytes, TimePoint now) {
-    if (static_cast<double>(queued_bytes) > cancellations_.get_bytes_per_second() * to_seconds(max_backlog))
-      overflow_end_time_ = now + max_backlog;
+    if (static_cast<double>(queued_bytes) > cancellations_.get_bytes_per_second() * to_seconds(max_queue_delay))
+      overflow_end_time_ = now + max_queue_delay;
     return now >= std::max(overflow_end_time_, cancellations_.get_release_time());
   }
 
  private:
-  // A queue that needs longer at the plan's rate will drop packets.
-  static constexpr Duration max_backlog = 3s;
   // Cancellations may take 1/32 of the plan, and one backlog at once.
   static constexpr int cancellation_weight = 32;
 
-  RateLimiter cancellations_{cancellation_weight * max_backlog};
+  RateLimiter cancellations_{cancellation_weight * max_queue_delay};
   TimePoint overflow_end_time_ = distant_past;
   size_t exempt_bytes_ = 0;
   std::optional<uint32_t> plan_rate_;

@@ -10,9 +10,6 @@
 namespace stackbond {
 namespace {
 
-// A channel becomes slow when its delay exceeds the fastest one's by the first value, until it is below the second.
-constexpr Duration slow_entry_skew = 70ms;
-constexpr Duration slow_exit_skew = 55ms;
 // A packet on a slower channel delays every later packet. That channel therefore starts only at most of the backlog
 // for equal arrival times. While it is in use, that delay is there already, and a backlog would only add to it.
 constexpr double start_skew_fraction = 0.75;
@@ -21,13 +18,10 @@ constexpr double stop_skew_fraction = 0.1;
 constexpr double ahead_skew_fraction = 0.6;
 // A channel is replaceable if the others have this many times its capacity.
 constexpr double replacement_ratio = 4;
-// A transfer accepts this much more delay for twice the capacity.
-constexpr Duration capacity_doubling_skew = slow_exit_skew;
 // A channel's class changes only when it is better or worse by this much delay.
 constexpr Duration class_hysteresis = 8ms;
 // A channel that has never been full counts with at least this many bytes per second.
 constexpr double presumed_capacity = 2.5e6;
-constexpr Duration max_presumed_skew = slow_exit_skew / 2;
 // Real-time flows may take this share of a capacity. A transfer takes more.
 constexpr double real_time_share = 0.8;
 constexpr Duration lead_margin = 15ms;
@@ -87,11 +81,12 @@ const ChannelSnapshot& select_dominant_channel(const Schedule& schedule, const C
     double capacity = channel.mean_capacity;
     if (channel.is_starting) {
       // A window of two round trips on the fastest channel would never find out whether this one is wider.
-      const bool is_presumed_wider = skew > fastest.base_feedback_delay / 2 && skew < max_presumed_skew;
+      const bool is_presumed_wider = skew > fastest.base_feedback_delay / 2 && skew < slow_exit_skew / 2;
       capacity = std::max(capacity, (is_presumed_wider ? 2 : 1) * presumed_capacity);
     }
     if (contains_channel(schedule.classes.dominant, channel)) skew -= class_hysteresis;
-    const double score = capacity * std::exp2(-to_seconds(skew) / to_seconds(capacity_doubling_skew));
+    // Twice the capacity is worth the skew of a channel that is almost slow.
+    const double score = capacity * std::exp2(-to_seconds(skew) / to_seconds(slow_exit_skew));
     if (score > best_score) std::tie(dominant, best_score) = std::pair(&channel, score);
   }
   return *dominant;
