@@ -19,6 +19,8 @@ constexpr Duration integration_time = 2 * response_time;
 // The response to idle time grows with the number of such periods of lasting idleness.
 constexpr Duration release_time = 250ms;
 constexpr Duration max_response_delay = 300ms;
+// A longer upstream delay lowers the downstream share too. It would soon exceed the sites' timeouts.
+constexpr Duration max_own_upstream_delay = 64ms;
 constexpr Duration rate_mean_time = 100ms;
 // A thread with a smaller share of idle time counts as saturated.
 constexpr double max_idle_share = 0.1;
@@ -236,9 +238,9 @@ void OverloadController::publish_share(Duration down_delay, Duration up_delay) {
   const auto get_rate = [this](double ratio, Duration delay) {
     return static_cast<uint32_t>(std::max(base_rate_ / ratio * compute_delay_factor(delay), min_packet_rate));
   };
-  share_ = base_rate_ == 0
-               ? FairShare()
-               : FairShare{get_rate(1, down_delay), get_rate(get_direction_ratio(), std::max(down_delay, up_delay))};
+  share_ = base_rate_ == 0 ? FairShare()
+                           : FairShare{get_rate(1, std::max(down_delay, up_delay - max_own_upstream_delay)),
+                                       get_rate(get_direction_ratio(), std::max(down_delay, up_delay))};
 }
 
 }  // namespace stackbond
