@@ -189,8 +189,9 @@ void SiteTransport::write_tunnel(Tunnel& tunnel, TimePoint now) {
   monitor.record_sent_size(tunnel.full_count > 0 ? std::max(max_payload_size_, tunnel.size) : tunnel.size);
   const bool is_query_due = monitor.is_query_due(now);
   if (!is_query_due && !tunnel.size_answer) return flush_tunnel(tunnel);
+  // The first datagram of a GSO batch may have any size.
   if (tunnel.size + max_reports_size > TunnelSizeMonitor::safe_size)
-    monitor.is_limited() ? flush_tunnel(tunnel) : finish_payload(tunnel);
+    monitor.is_limited() || tunnel.full_count == 0 ? flush_tunnel(tunnel) : finish_payload(tunnel);
   send_full_payloads(tunnel);
   if (is_query_due && monitor.is_limited()) send_payload(tunnel, Bytes(max_payload_size_, tunnel_padding_byte));
 

@@ -96,8 +96,14 @@ TEST_F(SiteTransportTest, EachWriteIsOneGsoBatchWithItsSizeReports) {
   for (size_t round = 0; round < 400; ++round) {
     send_random_records(ends[round % 2], 12, 1300);
     const std::vector<size_t> sizes = ends[round % 2].flush_to(ends[1 - round % 2], now += 5ms);
-    ASSERT_THAT(std::vector(sizes.begin(), sizes.end() - 1), testing::Each(1472)) << "round " << round;
+    ASSERT_THAT(std::vector(sizes.begin(), sizes.end() - 1), testing::Each(sizes.front())) << "round " << round;
+    ASSERT_LE(sizes.back(), sizes.front()) << "round " << round;
   }
+}
+
+TEST_F(SiteTransportTest, ASizeQueryDoesNotPadASingleRecord) {
+  ends[0].send_record(Bytes(1200));
+  EXPECT_THAT(ends[0].flush_to(ends[1], now), testing::ElementsAre(testing::Lt(1300), testing::Lt(100)));
 }
 
 TEST_F(SiteTransportTest, APathThatDropsLargeDatagramsInBothDirectionsSoonLosesNoRecord) {
