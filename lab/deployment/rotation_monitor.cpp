@@ -34,18 +34,23 @@ std::vector<std::string> RotationMonitor::get_failures() const {
 
 void RotationMonitor::monitor_servers(const std::stop_token& stop_token) {
   std::vector<bool> is_healthy(servers_.size(), true);
+  std::vector<bool> selection = is_healthy;
   std::deque<std::pair<TimePoint, std::vector<bool>>> future_rotations;
   const bool follows_routes = group_.get_options().follows_server_routes();
   while (!stop_token.stop_requested()) {
     const TimePoint now = read_monotonic_clock();
-    const std::vector<bool> was_healthy = is_healthy;
+    const std::vector<bool> previous_selection = selection;
     for (size_t index = 0; index < servers_.size(); ++index) {
       servers_[index].is_unreachable =
           !group_.get_service(get_server_host(index)).is_running() || injector_.is_separated_from_sites(index);
-      if (!follows_routes) is_healthy[index] = check_health(index, was_healthy[index], now);
+      if (!follows_routes) is_healthy[index] = check_health(index, is_healthy[index], now);
     }
-    if (follows_routes) is_healthy = select_announcing_servers(now);
-    if (is_healthy != was_healthy) future_rotations.emplace_back(now + rotation_delay, is_healthy);
+    selection = follows_routes ? select_announcing_servers(now) : is_healthy;
+    // A server that is not ready still has a backup route, and refuses the joins.
+    if (!follows_routes && std::ranges::count(is_healthy, true) == 0) {
+      for (size_t index = 0; index < servers_.size(); ++index) selection[index] = servers_[index].is_answering;
+    }
+    if (selection != previous_selection) future_rotations.emplace_back(now + rotation_delay, selection);
 
     if (!future_rotations.empty() && future_rotations.front().first <= now) {
       const std::vector<bool>& rotation = future_rotations.front().second;
@@ -86,7 +91,8 @@ bool RotationMonitor::check_health(size_t index, bool was_healthy, TimePoint now
   std::future<management::Response>& probe = server.probe;
   const bool has_response = probe.valid() && probe.wait_for(0s) == std::future_status::ready;
   const management::Response response = has_response ? probe.get() : management::Response();
-  if (server.is_unreachable) return false;
+  if (has_response) server.is_answering = response.has_server() && !response.server().is_draining();
+  if (server.is_unreachable) return server.is_answering = false;
   // Probes cost the servers CPU time, so a measured run sends none to a server that cannot be draining.
   const bool may_drain = !group_.get_options().namespace_prefix.empty() || injector_.is_drained(index) ||
                          group_.get_service(host).is_shutting_down();

@@ -11,8 +11,8 @@
 
 namespace stackbond::lab {
 
-// The health check of the published address: the rotation is the set of servers that were healthy 1 s earlier. It
-// observes processes, so it also follows signals that do not come from a fault. Thread-safe.
+// The health check of the published address: the rotation is the set of servers that were healthy 1 s earlier, or else
+// of those that answered. It observes processes, so it also follows signals that do not come from a fault. Thread-safe.
 class RotationMonitor {
  public:
   RotationMonitor(StackGroup& group, const FaultInjector& injector);
@@ -22,6 +22,8 @@ class RotationMonitor {
 
  private:
   struct ServerState {
+    // It has answered its latest probe, and is not draining.
+    bool is_answering = false;
     std::atomic<bool> is_unreachable = false;
     std::future<management::Response> probe;
     TimePoint next_probe_time;
