@@ -18,5 +18,8 @@ upstream packets are already counted as delivered, and the kernel path would nee
 
 ## Measured
 
-One run of `bench/api_changes.py --connections 48` with 400,000 subscribers: 563 changes or 120 additions a second. The build was `-O1`, and the API, three etcd members and the client shared
-two CPUs of a loaded machine.
+Two runs of `bench/api_changes.py --connections 48` with 400,000 subscribers gave 563 and 227 changes a second, and 120 and 109 additions. The build was `-O1`, and the API, three etcd members and
+the client shared two CPUs of a loaded machine, which limited both rates. A third run at idle priority on that machine ended with a 503. Idle hosts were not measured. The service took 460 MB.
+
+The first run had 124 changes a second with 16 connections, because a busy ledger client waits up to 15 ms to gather transactions, and a change makes five round trips in sequence. The API's clients
+no longer wait. An addition also reads the /24 of its address, which a batch now does in one request.
