@@ -38,6 +38,17 @@ Together, on the idle machine, commit a97a3ae0 against 01e8b2f4:
 | `gateway_bench --down-gbps 3 --threads 1 --trunks 12` | 2.67, 2.27, 2.61 | 2.69, 3.18, and an invalid run in which the fair share dropped 1.9% |
 | `bench/tcp_efficiency.py`: Gbit per CPU-second, with the servers | 0.766, 0.739, 0.794 | 0.802, 0.856, 0.850 |
 
+The other workloads of `bench/scale_runs`, against d96dc3d8. They include the servers' own changes and the cells. **Each misses its goal of 1.3 times,** as TCP does with 1.11.
+`light_sites` was not compared.
+
+| Case | Gbit per CPU-second before | After | Times | Median CPU-seconds: servers, gateways, interrupts |
+|---|---|---|---|---|
+| `six_servers` | 0.892, 0.905, and 0.836 with 96.6% delivered | 1.016, 1.013, 0.963 | 1.14 | 82, 56, 32 to 79, 47, 22 |
+| `upstream_heavy` | 0.741, 0.707, 0.692 | 0.927, 0.881, 0.865 | 1.25 | 14.1, 11.7, 1.5 to 12.3, 8.6, 0.9 |
+| `small_packets` | 0.085, 0.084, 0.082 | 0.111, 0.107, 0.104 | 1.28 | 14.2, 5.3, 5.2 to 11.6, 4.4, 3.1 |
+
+The last two ran beside each other, on 16 CPUs each.
+
 ## Decisions
 
 - **The batch runs inside the deadline filter.** The first packet takes the packet socket. The filter overwrites it with each further one, checks the deadline, and sends a clone through
