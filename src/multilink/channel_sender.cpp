@@ -305,6 +305,8 @@ void ChannelSender::handle_arrival(const SentDatagram& datagram, TimePoint arriv
   sample_.base_delay = base_delay_.get_minimum();
   sample_.delay = std::max(delay - datagram.burst_time, sample_.base_delay);
   controller_.add_sample(sample_, get_base_feedback_delay(), now);
+  // The limit has ended these losses, so the channel is fit for their repairs.
+  if (controller_.get_policer().has_limited_since(datagram.send_time)) loss_fraction_ = 0;
   sample_ = {};
   count_random_losses(delay, elapsed, now);
 }

@@ -27,8 +27,9 @@ constexpr double random_loss_memory_count = 512;
 void PolicerDetector::add_interval(const Interval& interval, double min_rate, TimePoint now) {
   if (interval.send_time < limit_start_time_) return;
   const double loss_fraction = interval.lost_bytes / (interval.delivered_bytes + interval.lost_bytes);
-  // A short outage loses nearly all of one interval.
-  if (loss_fraction > 1 - 2 * heavy_loss_fraction && series_.lost_bytes < min_lost_bytes) series_ = {};
+  // A short outage loses nearly all of one interval, and a policer on a fast line does so in the next one too.
+  const bool was_blocked = std::exchange(is_blocked_, loss_fraction > 1 - 2 * heavy_loss_fraction);
+  if (is_blocked_ && !was_blocked && series_.lost_bytes < min_lost_bytes) series_ = {};
   random_loss_fraction_ +=
       (std::min(loss_fraction, 2 * random_loss_fraction_) - random_loss_fraction_) / random_loss_memory_count;
   const Duration duration = interval.arrival_time - series_.start_time;
@@ -43,7 +44,8 @@ void PolicerDetector::add_interval(const Interval& interval, double min_rate, Ti
       std::max<double>(series_.rate, series_.delivered_bytes / to_seconds(std::max(duration, min_series_duration / 5)));
   if (duration >= min_series_duration / 2) series_.rate = static_cast<float>(rate);
   // The scheduler moves the load off a channel after such a loss, so no longer series would follow.
-  const bool is_heavy = series_.lost_bytes >= 3 * min_lost_bytes && rate >= min_rate / 2 &&
+  const bool is_heavy = series_.lost_bytes >= 3 * min_lost_bytes && rate >= min_rate / 4 &&
+                        duration >= min_series_duration / 5 &&
                         series_.lost_bytes > 2 * heavy_loss_fraction * series_.delivered_bytes;
   const bool is_long = ++series_.loss_interval_count >= min_loss_interval_count &&
                        series_.lost_bytes >= min_lost_bytes && duration >= min_series_duration;

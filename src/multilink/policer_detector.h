@@ -23,6 +23,8 @@ class PolicerDetector {
   void add_interval(const Interval& interval, double min_rate, TimePoint now);
   // Call it for a measurement with a queue.
   void interrupt_series() { series_ = {}; }
+  // Returns whether a limit has begun since `send_time`.
+  [[nodiscard]] bool has_limited_since(TimePoint send_time) const { return send_time < limit_start_time_; }
   // In bytes per second. After its end, the limit doubles every 2 s, so that a policer that remains drops little.
   [[nodiscard]] double get_rate_limit(TimePoint now) const {
     if (now >= limit_end_time_ + release_duration) return INFINITY;
@@ -50,6 +52,8 @@ class PolicerDetector {
   float unlimited_loss_fraction_ = 0;
   // Most of such a loss has continued under a limit before.
   bool has_retried_ = false;
+  // The latest interval was almost completely lost.
+  bool is_blocked_ = false;
   // A loss that has continued under a limit.
   double random_loss_fraction_ = 0;
 };

@@ -175,7 +175,10 @@ void RateController::finish_interval(const DeliverySample& sample, TimePoint now
   const Measurement measurement = measure_interval(sample);
   const auto delivered_bytes = static_cast<double>(interval_->delivered_bytes);
   const auto lost_bytes = static_cast<double>(interval_->lost_bytes);
-  if (measurement.has_queue && (phase_ == Phase::draining || measurement.is_lossy)) {
+  // A full buffer delivers at the line's rate, whereas a policer behind it delivers far less.
+  const bool is_line_busy =
+      measurement.has_long_queue || 4 * delivered_bytes > capacity_ * to_seconds(measurement.arrival_span);
+  if (measurement.has_queue && is_line_busy && (phase_ == Phase::draining || measurement.is_lossy)) {
     policer_.interrupt_series();
   } else {
     policer_.add_interval({delivered_bytes, lost_bytes, interval_->send_time, sample.arrival_time}, capacity_ / 4, now);

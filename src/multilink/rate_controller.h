@@ -51,6 +51,7 @@ class RateController {
   // queue.
   void set_sparing(bool is_sparing) { is_sparing_ = is_sparing; }
 
+  [[nodiscard]] const PolicerDetector& get_policer() const { return policer_; }
   [[nodiscard]] Phase get_phase() const { return phase_; }
   [[nodiscard]] double get_capacity() const { return capacity_; }
   // Returns its average over the last seconds of full load.

@@ -109,6 +109,25 @@ TEST_P(BestChannelTest, APolicerIsNotTakenForRandomLoss) {
   EXPECT_LT(lowest_early_share, 0.8);
 }
 
+TEST_P(BestChannelTest, ASlowStartThatEmptiesALargePolicerStallsTheStreamOnlyBriefly) {
+  for (const double line_mbps : {120, 160, 200, 250}) {
+    for (const Duration delay : {9ms, 11ms}) {
+      std::vector channels{make_channel(line_mbps, 25, delay), make_channel(25, 25, 20ms)};
+      channels[0].down.policer_mbps = 25;
+      channels[0].down.policer_burst_bytes = 3'200'000;
+      start_in_direction(channels);
+      pair->run_for(2s);
+      finished_flows.push_back(std::make_unique<CubicFlow>(*pair, sender, Transport::tcp, CubicVariant::linux_kernel));
+      pair->run_for(330ms);
+      const UdpFlow& call = add_call(sender);
+      pair->run_for(4s);
+      finished_flows.back()->stop();
+      EXPECT_LT(call.get_delay(100), 220ms) << line_mbps;
+      EXPECT_LT(get_status(0).lost_datagrams, 800) << line_mbps;
+    }
+  }
+}
+
 TEST_P(BestChannelTest, ACallLeavesAChannelThatOtherTrafficFills) {
   std::vector channels{make_channel(10, 10, 10ms), make_channel(10, 10, 20ms)};
   channels[0].down.queue_duration = 300ms;
