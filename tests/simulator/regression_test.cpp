@@ -227,16 +227,16 @@ SimulationPlan make_overloaded_plan(Duration duration) {
 Duration measure_max_queue_delay(SimulationPlan plan) {
   Simulation simulation(std::move(plan));
   std::map<uint32_t, Duration> offer_times;
-  Duration max_queue_delay{};
+  Duration longest_delay{};
   simulation.set_event_observer([&](const Event& event) {
     const auto* offer = std::get_if<PacketOffered>(&event.data);
     if (offer != nullptr && offer->direction == Direction::up) offer_times[offer->packet.id] = event.time;
     if (const auto* packet = std::get_if<PacketNumbered>(&event.data)) {
-      max_queue_delay = std::max(max_queue_delay, event.time - offer_times.at(packet->packet_id));
+      longest_delay = std::max(longest_delay, event.time - offer_times.at(packet->packet_id));
     }
   });
   finish_and_expect_pass(simulation);
-  return max_queue_delay;
+  return longest_delay;
 }
 
 // The channels fail for 400 ms of every second.
