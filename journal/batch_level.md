@@ -57,6 +57,10 @@ With the gateways' work and the cells, against the session's first commit, one r
 | A quarter of `light_sites`, at the same time | 7.6 to 7.3 | 0.186 to 0.205 | 9.1 to 9.5 |
 | The same, one after the other, the new one under `perf` | 7.5 to 9.0 | 0.255 to 0.229 | 9.4 to 10.2 |
 
+In real time on an idle machine with 32 CPUs, commit d96dc3d8 against a97a3ae0 gave 1.28 times on `small_packets` and 1.25 on `upstream_heavy`, with no higher p99
+(medians of three alternating runs). **On `six_servers` it gave 1.14, and the servers' time fell by only 4%.** That load saturates the machine, and calls had a p99 of 25 to 62 ms.
+A late worker already has long batches, which may explain the difference from the slices. That was not traced.
+
 With level 3 forced in the simulator, 299 of 300 random fault plans and 60 of 60 drain plans passed, against 298 and 60 without. None had a safety or counter failure.
 
 ## What failed
