@@ -43,7 +43,7 @@ mutate(accounting/term_summary.cpp "+= lost_count - unconfirmed_count;"
 mutate(accounting/term_summary.cpp "subtract_settled_packets(packets, settled_count, corrections);"
   "subtract_settled_packets(packets, is_planted(Defect::delivered_counted_as_lost) ? 0 : settled_count, corrections);")
 
-mutate(server/owned_bundle.cpp "const TimePoint link_deadline ="
+mutate(server/owned_bundle.cpp "TimePoint link_deadline = std::min("
   "if (is_planted(Defect::acknowledgement_before_delivery)) { link_->acknowledge_packets(*forwarded_below_, {}, now); } @")
 
 mutate(server/session_admission.cpp "auto session = handshaker.create_session(request, get_addresses(record));"
