@@ -15,6 +15,7 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Servers measure the loss of their tunnels](tunnel_loss.md), partly superseded by [lossy_published_port.md](lossy_published_port.md)
 - [Each agent leaves a lossy published port](lossy_published_port.md)
 - [An owner avoids its holder's host](owner_placement.md)
+- [Cells: few trunks for each thread, and samples of the servers](cells.md)
 - [Planned moves](planned_moves.md)
 - [The backlog of a new term](resent_backlog.md)
 - [Freeing an address](quarantine.md)
