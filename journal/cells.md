@@ -81,7 +81,7 @@ packet that `ZoneTest.StandbyIsInAnotherZoneAndTheOwnerInTheHolders` cannot bear
 resume, the longest stall is 1.85 s, and the servers end with 2,032 to 2,156 bundles. It took 29 CPU-minutes and 16 GB.
 
 **Between zones**, 24 servers in three zones 30 ms apart with 0.1% loss, 2,400 sites and 1.1 Gbit/s, real processes with a dilation of 6: 9.7% of the bytes cross.
-The earlier 27% came from heartbeats at a tenth of that load. 2.6% of the joins were first refused, against 0.3% in the simulator. The cause is not traced.
+The earlier 27% probably came from heartbeats at a tenth of that load. 2.6% of the joins were first refused, against 0.3% in the simulator. The cause is not traced.
 
 **The review's checks**, real time on 6 CPUs, where they ask for 8:
 
