@@ -83,14 +83,19 @@ Simulated, on a busy machine. A profile of the simulator was flat: its largest f
 | | `zones` | 2007000001 | 4,000 | 48 | |
 | With the faster flow test | `core` | 2008000001 | 5,000 | 15 | Two of the table below |
 | | `zones` | 2009000001 | 5,000 | 69 | |
+| 117281e9 | `zones` | 2010100001, 2011100001 | 4,000 | 41 | `early_skip` in 2010100056, [fixed](bugs/shard_roles/second_takeover_loses_write_bound.md) |
+| | `faults` | 2010200001 | 2,000 | 8 | One of the table below |
+| | `core` | 2010300001 | 1,000 | 3 | |
+| | `drains` | 2010400001 | 1,000 | 0 | |
 
 In 2006000925 a restarted gateway got shards before its idle flow test had found a dead hash bucket. A path's first 100 flows are now tested at the highest rate, and
 the reduced plan passes 16 of 16 seeds instead of 9.
 
-These seeds, `core` except for the last, have a few uncounted packets inside a documented limit. The checker reports them, and was not given a wider excuse.
+These seeds have a few uncounted packets inside a documented limit. The checker reports them, and was not given a wider excuse.
 
 | Seeds | Cause |
 |---|---|
-| 2006001672, 2008001278 | A dead bucket ends 290 or 46 ms after its router returns, too soon for a detection. The checker counts that time from the bucket's failure. |
-| 2006001047, 2008001683 | A delayed router lacks the shard's route for 20 or 40 ms, long after the change that caused it. |
-| 2004001275, on later builds | A standby drops packets, and its whole zone crashes within 160 ms, while the other zone is cut off. The listed outage covers them. |
+| `core` 2006001672, 2008001278 | A dead bucket ends 290 or 46 ms after its router returns, too soon for a detection. The checker counts that time from the bucket's failure. |
+| `core` 2006001047, 2008001683 | A delayed router lacks the shard's route for 20 or 40 ms, long after the change that caused it. |
+| `faults` 2010200183 | An owner crashes, its holder 5 ms later, and the site loses power 250 ms later. The checker needs the two crashes to overlap, and the owner was back after 3 ms. |
+| `zones` 2004001275, on later builds | A standby drops packets, and its whole zone crashes within 160 ms, while the other zone is cut off. The listed outage covers them. |

@@ -8,15 +8,18 @@ constexpr size_t max_positions_per_report = 4096;
 
 }  // namespace
 
-void PositionReporter::collect_positions(Incarnation tenure, std::optional<SocketAddress> successor_address) {
+void PositionReporter::collect_positions(Incarnation tenure, const WriteBounds& bounds,
+                                         std::optional<SocketAddress> successor_address) {
   stream_.reset();
   tenure_ = tenure;
   successor_address_ = successor_address;
   positions_.clear();
   const EpochFence& fence = context_.forwarder.get_fence(shard_id_);
   for (const FencedBundle& bundle : fence.get_bundles()) {
-    if (const auto position = bundle.position.get_position())
-      positions_.push_back({bundle.id, bundle.position.get_session_id(), *position});
+    const SessionId session_id = bundle.position.get_session_id();
+    std::optional<SequenceNumber> position = bundle.position.get_position();
+    if (!position) position = bounds.find_bound(bundle.id, session_id);
+    if (position) positions_.push_back({bundle.id, session_id, *position});
   }
   expiry_time_ = fence.get_bundle_count() > 0 ? context_.now + timing::resume_limit : distant_past;
 }
