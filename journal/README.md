@@ -96,6 +96,8 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Real-time flows](real_time_flows.md)
 - [A large transfer's delay from its handshake on](handshake_delay.md)
 - [When a metered channel starts](metered_channels.md)
+- [Parity and rest beside a call](parity_beside_calls.md)
+- [Numbering ahead, and what real senders do](numbering_ahead.md)
 
 ## Speed and overload
 
