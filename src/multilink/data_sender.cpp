@@ -149,6 +149,7 @@ Schedule DataSender::update_schedule(TimePoint now, bool needs_steady_delay) {
       .has_tunneled_call = queue.has_tunneled_call(),
       .needs_steady_delay = needs_steady_delay,
       .may_number_ahead = needs_steady_delay && !has_real_time_flow() && source_.get_preloaded_bytes() == 0,
+      .is_in_slow_start = queue.is_in_slow_start(),
       .needs_metered_channels = saturation_.is_full()};
   Schedule schedule = make_schedule({snapshots.data(), snapshots.size()}, summary, classes_);
   if (!schedule.assignments.empty()) {

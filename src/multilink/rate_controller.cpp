@@ -285,6 +285,8 @@ void RateController::reset_gain(TimePoint now) {
   probed_queue_ = {};
 }
 
+bool RateController::is_variable() const { return variation_ > constant_variation; }
+
 bool RateController::is_resting(TimePoint time) const {
   return is_sparing_ && time < drain_.end_time + full_drain_interval &&
          capacity_sample_count_ > peak_sample_count / 4 && !is_variable();

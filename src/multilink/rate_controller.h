@@ -67,7 +67,7 @@ class RateController {
   // Returns a delay above DeliverySample::base_delay that a full load seldom exceeds.
   [[nodiscard]] Duration get_peak_delay() const { return peak_delay_ + get_standing_queue(); }
   // Returns whether the capacity changes as that of a radio link does.
-  [[nodiscard]] bool is_variable() const { return get_standing_queue() > 0ms; }
+  [[nodiscard]] bool is_variable() const;
   // Returns whether the rate is rising fast enough to need prompt receipts.
   [[nodiscard]] bool is_accelerating() const { return gain_ >= 1.5; }
   // Returns whether get_capacity() is only a lower bound, because the channel has never been full.

@@ -53,8 +53,12 @@ Duration get_threshold_time(const Assignment& assignment, const ChannelSnapshot&
   const Duration policy_time = channel.policy > faster.policy ? lead_margin / 3 : 0ms;
   if (assignment.is_slow) return get_lead_time(channel, schedule) + policy_time;
   const Duration skew = std::max(channel.delay - std::max(faster.delay, first.delay), Duration::zero());
-  const double head_fraction = channel.is_in_use ? stop_skew_fraction : start_skew_fraction;
-  return scale_duration(skew, queue.may_number_ahead ? ahead_skew_fraction : head_fraction) + policy_time;
+  if (!queue.may_number_ahead)
+    return scale_duration(skew, channel.is_in_use ? stop_skew_fraction : start_skew_fraction) + policy_time;
+  if (!queue.is_in_slow_start) return scale_duration(skew, ahead_skew_fraction) + policy_time;
+  // A short transfer ends with its latest packet, so none may arrive later than on the faster channel.
+  const double extra_seconds = max_packet_size * std::max(1 / channel.capacity - 1 / faster.capacity, 0.0);
+  return skew + scale_duration(1s, extra_seconds) + policy_time;
 }
 
 double get_presumed_capacity(const ChannelSnapshot& channel) {
@@ -85,6 +89,7 @@ const ChannelSnapshot& select_dominant_channel(const Schedule& schedule, const C
       capacity = std::max(capacity, (is_presumed_wider ? 2 : 1) * presumed_capacity);
     }
     if (contains_channel(schedule.classes.dominant, channel)) skew -= class_hysteresis;
+    if (capacity <= best_score && skew >= 0ms) continue;
     // Twice the capacity is worth the skew of a channel that is almost slow.
     const double score = capacity * std::exp2(-to_seconds(skew) / to_seconds(slow_exit_skew));
     if (score > best_score) std::tie(dominant, best_score) = std::pair(&channel, score);

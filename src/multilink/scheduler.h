@@ -63,6 +63,8 @@ struct QueueSummary {
   bool needs_steady_delay = false;
   // Nothing is preloaded, and no real-time packet would wait behind packets that are numbered early.
   bool may_number_ahead = false;
+  // The value of FlowQueue::is_in_slow_start().
+  bool is_in_slow_start = false;
   // The value of SaturationMeter::is_full().
   bool needs_metered_channels = false;
 };
