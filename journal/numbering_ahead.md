@@ -55,4 +55,20 @@ Beside fibre at 3 ms, that excludes every channel above about 10 ms. The same ho
 
 ## Results
 
-RESULTS
+Simulated on seed 9001, 16 sets, five senders, before the last rule below. Videos and metered transfers are from 10 sets.
+
+| Target | Met |
+|---|---|
+| A first transfer gets 90% of the widest channel; a repeated one | 156 of 160; 156 |
+| A page takes at most 1.1 times as long | 128 of 160 |
+| The first 10 s get 80%; a repeated transfer 85% | 111 of 160; 131 |
+| Under 2% of a video is metered; a transfer uses half of that channel | 270 of 285; 78 of 95 |
+
+Most of those pages were uploads on fibre, whose last packets arrived late on a slower or thin channel. In its first 1,000 packets a flow therefore needs the whole skew and one packet's time.
+On 20 sets of that seed and three senders, that raised the pages from 79 to 90 of 96, and objects of 1 MB from 86 to 92. The first 10 s stayed at 80 of 96.
+
+## Cost
+
+`link_bench open-loop` has the same datagrams per packet, within 0.02. Beside a call at 50 Mbit/s, parity raises the sends per packet from 0.08 to 0.12. Under callgrind the link's instructions rose by 3%
+at 5 Mbit/s and by 8% at 50, mostly in the schedule; two calls were removed from it afterwards, without a new measurement. The rules added three named constants to `src/multilink`, and merging equal ones removed nine.
+It has 261, and release 0.3.0 had 236.
