@@ -88,6 +88,7 @@ The earlier 27% probably came from heartbeats at a tenth of that load. 2.6% of t
 | Result | Scenarios |
 |---|---|
 | Holds | `rack_half`, `noisy_host`, `zones_lossy_link`, `zones_reroute` |
-| Holds in the simulator | `power_cut_staggered`, whose real run showed the lab's fault above, and `power_cut_missing_hosts` |
+| Holds in the simulator | `power_cut_staggered`, whose real run showed the lab's fault above, `power_cut_missing_hosts`, `rack_third`, `two_gateways_one_server`, `noisy_server`, `noisy_gateway` |
+| Not run | `zone_cut_third` |
 | No result | `zones_steady`: the CPUs did not suffice, and the group collapsed with and without cells. |
-| Fails | `zone_cut_half`: every site resumed in 2.6 s, but the checker found `early_skip`, `overcounted_loss` and 52 packets of `uncounted_loss`. It is not told of that cut. |
+| Fails | `zone_cut_half`: every site resumed in 2.6 s, but the checker found `early_skip`, `overcounted_loss` and 52 packets of `uncounted_loss`. It is not told of that cut. The same cut of declared zones passes in the simulator. |
