@@ -35,7 +35,7 @@ The first three rules, simulated on seed 77, 46 cases beside BBR:
 | Without the limit on filling a datagram | 40 |
 | Without bursts and a varying rate in the tail delay | 41 |
 
-With all rules, on the unseen seed 9001 and 30 sets, all 144 calls have no late frame and meet the p99. Its mean excess is 11 ms.
+With all rules, on the unseen seed 9001 and 30 sets, all 144 calls have no late frame and meet the p99. Before, 117 did. The mean excess fell from 19 to 11 ms.
 
 Rest keeps a constant channel below its capacity for 4 s after each drain. At 95% it lowered the mean excess of the p99 from 17.1 to 13.0 ms (seed 78, 32 cases beside BBR), and the goodput by 1%.
 The choice is 97%, since 95% took a transfer beside a call below the limit of an existing test.
