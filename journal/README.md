@@ -124,6 +124,7 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Counters under overload](starved_gateways.md)
 - [Where the time goes](where_the_time_goes.md)
 - [Overload costs only the excess](fair_share.md)
+- [Calls pass an overload's backlog](calls_under_overload.md)
 
 ## Monitoring
 

@@ -17,7 +17,7 @@ constexpr Duration timeout_margin = 15ms;
 constexpr Duration unknown_delay_timeout = 1200ms;
 constexpr Duration max_timeout = 3s;
 // While the owner is late, each timeout is this much longer, and each receipt with progress restarts it. Otherwise the
-// repairs and probes of all sites would keep the owner overloaded (journal/fair_share.md).
+// repairs and probes of all sites would keep the owner overloaded (journal/calls_under_overload.md).
 constexpr Duration late_owner_margin = 400ms;
 // The ordered stream waits for such a queue. A much longer one would cause retransmission timeouts in TCP.
 constexpr Duration max_replaceable_queue = 80ms;

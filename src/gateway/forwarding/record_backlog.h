@@ -52,7 +52,7 @@ class RecordBacklog : public ScheduledQueue {
 };
 
 // Gives the backlogs of a thread turns. A call cannot pass the earlier packets of its bundle, so the bundles with a
-// call get most turns (journal/fair_share.md).
+// call get most turns (journal/calls_under_overload.md).
 class BacklogRotation {
  public:
   // Of this many turns, one is for the bundles without a call.
