@@ -170,3 +170,4 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [The whole peak through faults](peak_runs.md)
 - [First audit of the promises of 0.4.0](promise_audit_0_4_0.md)
 - [Review of the tests that changed with zones and overload](review_of_zones_and_overload_tests.md)
+- [Review of the speed and API changes](review_of_speed_and_api_changes.md)
