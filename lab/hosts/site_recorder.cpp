@@ -27,6 +27,7 @@ bool SiteRecorder::summarize_event(Site& site, const Data& event, const CheckCon
   };
   forward_event(site.upstream);
   forward_event(site.downstream);
+  if constexpr (is_one_of<Data, SessionStarted, SessionEnded>) record_last_offers(site, context.site_index);
   if constexpr (std::is_same_v<Data, SessionStarted>) {
     site.remaining_offer_count = recorded_offer_count;
     site.has_had_session = true;
@@ -53,6 +54,8 @@ bool SiteRecorder::summarize_event(Site& site, const PacketOffered& event, const
   if (is_early_offer) --*site.remaining_offer_count;
   if (starts_flow || is_early_offer) {
     keep_event(context.time, context.site_index, FlowOffered{event.direction, event.flow});
+  } else if (site.remaining_offer_count) {
+    site.last_offers[event.direction] = {context.time, event.flow};
   }
   return false;
 }
@@ -63,6 +66,7 @@ bool SiteRecorder::summarize_event(Site& site, const PacketDelivered& event, con
                                                   : site.downstream.handle_delivery(event, context);
   if (!packet) return false;
   site.continuity.handle_delivery(event.direction, *packet, context);
+  site.last_offers = {};
   bool is_recorded = std::exchange(site.remaining_offer_count, std::nullopt).has_value();
   if (Flow& flow = site.interactive_flows[event.direction]; packet->flow == interactive_flow && flow.gap_start) {
     is_recorded |= context.time - *flow.gap_start > plan_.scenario.traffic.interactive_interval + min_recorded_delay;
@@ -78,6 +82,7 @@ bool SiteRecorder::summarize_event(Site& site, const PowerLost& /*event*/, const
     record_gap_start(site.interactive_flows[direction], direction, context.site_index);
   }
   site.interactive_flows = {};
+  record_last_offers(site, context.site_index);
   return true;
 }
 
@@ -90,6 +95,13 @@ bool SiteRecorder::summarize_event(Site& site, const TcpDataRead& event, const C
 
 void SiteRecorder::record_gap_start(const Flow& flow, Direction direction, size_t site_index) {
   if (flow.gap_start) keep_event(*flow.gap_start, site_index, FlowContinued{flow.offer_time, direction});
+}
+
+void SiteRecorder::record_last_offers(Site& site, size_t site_index) {
+  for (const Direction direction : both_directions) {
+    if (const auto offer = std::exchange(site.last_offers[direction], std::nullopt))
+      keep_event(offer->first, site_index, FlowOffered{direction, offer->second});
+  }
 }
 
 void SiteRecorder::record_tcp_bytes(Site& site, Direction direction, size_t site_index) {
@@ -108,6 +120,7 @@ Json SiteRecorder::finish() {
       record_gap_start(site.interactive_flows[direction], direction, site_index);
       record_tcp_bytes(site, direction, site_index);
     }
+    record_last_offers(site, site_index);
     site.upstream.export_state(static_cast<uint32_t>(site_index), events_);
     site.downstream.export_state(static_cast<uint32_t>(site_index), events_);
     // The merge judges the early skips, because it knows the gateways' faults.

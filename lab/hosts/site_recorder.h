@@ -37,6 +37,8 @@ class SiteRecorder final : public EventSink {
     bool has_had_session = false;
     // How many more offers are recorded. Empty once the session has delivered a packet.
     std::optional<size_t> remaining_offer_count;
+    // The time and flow of the latest offer after those.
+    PerDirection<std::optional<std::pair<Duration, decltype(PacketOffered::flow)>>> last_offers;
     PerDirection<uint32_t> tcp_byte_counts;
   };
 
@@ -49,6 +51,7 @@ class SiteRecorder final : public EventSink {
   bool summarize_event(Site& site, const Data& event, const CheckContext& context);
 
   void record_gap_start(const Flow& flow, Direction direction, size_t site_index);
+  void record_last_offers(Site& site, size_t site_index);
   void record_tcp_bytes(Site& site, Direction direction, size_t site_index);
   void keep_event(Duration time, size_t site_index, const EventData& data);
 
