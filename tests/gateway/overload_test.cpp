@@ -141,6 +141,18 @@ TEST_F(TrunkOverloadTest, BundleWithACallAndLightBundlePassTheUpstreamBacklog) {
   }
 }
 
+TEST_F(TrunkOverloadTest, NewSessionCountsEveryPacketInTheBacklogOfThePreviousOne) {
+  constexpr uint64_t packet_count = 3000;
+  for (uint64_t count = 0; count < packet_count; ++count) send_upstream(1);
+  send_record(trunk::Claim{
+      BundleId{1}, {Epoch{2}, 0}, Incarnation{1}, SessionId{2}, {get_address(1).to_ipv4()}, {}, owned_[1].shard_id});
+  run_for(100ms);
+  const PacketCounts counts = get_totals(1).up;
+  EXPECT_GT(counts.delivered, WorkBudget().get_upstream_count());
+  EXPECT_EQ(counts.delivered, core_.received[1].size());
+  EXPECT_EQ(counts.delivered + counts.undelivered[LossReason::core_port], packet_count);
+}
+
 TEST_F(TrunkOverloadTest, LatePacketsAboveTheShareAreDroppedAndCounted) {
   read_bytes_per_millisecond_ = SIZE_MAX;
   run_for(2s);

@@ -229,7 +229,7 @@ class Forwarder {
     backlogs_.schedule_backlog(*bundle.backlog, now_ < bundle.call_end_time);
   }
   void dispatch_record(GatewayTrunk& trunk, const trunk::CallNotice& notice);
-  void finish_backlog(Shard& shard, const GatewayTrunk& trunk, BundleId bundle_id);
+  void finish_backlog(Shard& shard, const GatewayTrunk& trunk, const trunk::Claim& claim);
   // Drops the oldest packets beyond the size limit.
   void trim_backlog(FencedBundle& bundle);
   void apply_backlog_record(FencedBundle& bundle, bool drops_packet);

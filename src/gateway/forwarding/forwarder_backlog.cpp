@@ -31,15 +31,16 @@ void Forwarder::trim_backlog(FencedBundle& bundle) {
   while (bundle.backlog->get_size() > backlogs_.get_max_size()) apply_backlog_record(bundle, /*drops_packet=*/true);
 }
 
-// The claim of a site's next session must not discard the last packets of the previous one, which nobody resends.
-void Forwarder::finish_backlog(Shard& shard, const GatewayTrunk& trunk, BundleId bundle_id) {
-  FencedBundle* const bundle = shard.fence.find_bundle(bundle_id);
-  if (bundle == nullptr || bundle->trunk != &trunk || !bundle->backlog ||
-      bundle->backlog->get_record_count() > budget_.get_upstream_count()) {
-    return;
+// Nobody resends the last packets of a site's previous session. Those beyond the budget of a poll are counted as lost.
+void Forwarder::finish_backlog(Shard& shard, const GatewayTrunk& trunk, const trunk::Claim& claim) {
+  FencedBundle* const bundle = shard.fence.find_bundle(claim.bundle_id);
+  if (bundle == nullptr || bundle->trunk != &trunk || !bundle->backlog) return;
+  const bool is_new_session = claim.term.epoch > bundle->epoch && claim.session_id != bundle->position.get_session_id();
+  for (size_t count = 0; !bundle->backlog->empty(); ++count) {
+    const bool may_write = count < budget_.get_upstream_count() && can_handle_message(shard, /*is_upstream=*/true);
+    if (!may_write && !is_new_session) return;
+    apply_backlog_record(*bundle, /*drops_packet=*/!may_write);
   }
-  while (!bundle->backlog->empty() && can_handle_message(shard, /*is_upstream=*/true))
-    apply_backlog_record(*bundle, /*drops_packet=*/false);
 }
 
 void Forwarder::apply_backlog_record(FencedBundle& bundle, bool drops_packet) {

@@ -64,7 +64,7 @@ void Forwarder::dispatch_record(GatewayTrunk& trunk, const trunk::Claim& claim) 
   if (has_earlier_message(shard) || !can_handle_message(shard, /*is_upstream=*/false)) {
     return defer_message(shard, trunk, trunk::OwnerRecords::encode_message(claim));
   }
-  finish_backlog(shard, trunk, claim.bundle_id);
+  finish_backlog(shard, trunk, claim);
   handle_claim(shard, trunk, claim);
 }
 
