@@ -87,6 +87,10 @@ Simulated, on a busy machine. A profile of the simulator was flat: its largest f
 | | `faults` | 2010200001 | 2,000 | 8 | One of the table below |
 | | `core` | 2010300001 | 1,000 | 3 | |
 | | `drains` | 2010400001 | 1,000 | 0 | |
+| About ef8ee191 | `zones` | 2021000001 | 2,000 | 26 | |
+| | `faults` | 2022000001 | 2,000 | 4 | One of the table below |
+
+That is 47,000 seeds on six builds, and not the 50,000 clean ones on one that the release asks for.
 
 In 2006000925 a restarted gateway got shards before its idle flow test had found a dead hash bucket. A path's first 100 flows are now tested at the highest rate, and
 the reduced plan passes 16 of 16 seeds instead of 9.
@@ -99,3 +103,4 @@ These seeds have a few uncounted packets inside a documented limit. The checker 
 | `core` 2006001047, 2008001683 | A delayed router lacks the shard's route for 20 or 40 ms, long after the change that caused it. |
 | `faults` 2010200183 | An owner crashes, its holder 5 ms later, and the site loses power 250 ms later. The checker needs the two crashes to overlap, and the owner was back after 3 ms. |
 | `zones` 2004001275, on later builds | A standby drops packets, and its whole zone crashes within 160 ms, while the other zone is cut off. The listed outage covers them. |
+| `faults` 2022000504 | Probably the same: a standby crashes 125 ms after the last such packet, and then every server. |
