@@ -5,7 +5,7 @@ the state on which each commit is conditional. `If-Match` and `Idempotency-Key` 
 
 - **Boost.Beast, not cpp-httplib.** The latter gives each connection a thread, so a few silent clients block a billing system. Here a request gets a thread once it is complete.
 - **Idempotency keys are in the subscriber's record:** 12 bytes of hashes for each of the last 8. They need no expiry, commit with the change, and survive a restore. A repeat returns the
-  present state, not the first response. An enrolment token's secret is derived from the API token and the key, so a repeat returns it although only its hash is stored.
+  present state, not the first response. An enrolment token's secret is derived from the API token and the key, so a repeat returns it although only its hash is stored. A repeat after 8 later keys makes that secret valid again, so use each key once.
 - **Tokens have 256 random bits,** so SHA-256 suffices. They are group keys with tombstones, so a restore from an older backup keeps a revocation. A query checks the local copy and
   works without the ledger. A change reads the ledger.
 - **One batch at a time.** Concurrent additions would otherwise compete for the next identifier and address.

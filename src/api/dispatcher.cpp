@@ -15,11 +15,13 @@ namespace {
 std::optional<ApiRole> find_token_role(ApiBackend& backend, const ApiRequest& request, const std::string& token) {
   const std::string name = get_api_token_name(token);
   const LedgerMirror& mirror = backend.monitor.get_mirror();
-  if (const auto record = request.is_query() ? mirror.find_api_token(name) : std::nullopt) {
-    if (const std::optional<ApiRole> role = verify_api_token(token, *record)) return role;
-  }
+  const auto record = mirror.find_api_token(name);
+  const std::optional<ApiRole> role = record ? verify_api_token(token, *record) : std::nullopt;
+  if (role && request.is_query()) return role;
   backend.require_ledger();
-  return verify_api_token(token, read_api_token(backend.contexts.acquire_context("")->ledger, name));
+  // Wrong tokens must not take the contexts that changes need.
+  ContextPool& contexts = role ? backend.contexts : backend.slow_contexts;
+  return verify_api_token(token, read_api_token(contexts.acquire_context("")->ledger, name));
 }
 
 Caller authenticate_request(ApiBackend& backend, const AccessPolicy& policy, const ApiRequest& request) {
@@ -68,6 +70,10 @@ void check_call(const Route& route, const ApiCall& call) {
       !absl::StartsWithIgnoreCase(call.request.get_header("authorization"), "bearer ") &&
       !absl::StartsWithIgnoreCase(call.request.get_header("content-type"), "application/json")) {
     throw ApiError(415, "with a password, a POST needs Content-Type: application/json");
+  }
+  for (const char* header : {"idempotency-key", "if-match", "if-none-match"}) {
+    if (!call.request.is_query() && route.path.starts_with("/v1/profiles") && call.request.headers.contains(header))
+      throw ApiError(400, fmt::format("a change of a profile does not support the header {}", header));
   }
   for (const auto& [name, value] : call.request.parameters) {
     if (std::ranges::count(route.parameters, name) > 0 || route.path == "/metrics") continue;

@@ -43,6 +43,7 @@ BAD_REQUESTS = [
     ("GET", "/v1/sites?status=offline", {}, 400, 'unknown query parameter "status"'),
     ("GET", "/v1/usage?from=March", {}, 400, "March"),
     ("GET", "/v1/events?after=7", {}, 400, "event_id"),
+    ("DELETE", "/v1/profiles/lte", {"headers": {"Idempotency-Key": "7"}}, 400, "does not support"),
     ("PUT", "/v1/profiles/lte", {"body": {"text": "server = 'x:1'"}}, 400, "only agent.toml may set it"),
 ]
 
