@@ -103,6 +103,7 @@ void AgentPathManager::handle_progress(const ChannelHeader& header, TimePoint no
 TimePoint AgentPathManager::poll(TimePoint now) {
   if (contact_ == Contact::established) {
     if (const TimePoint keepalive_time = get_keepalive_time(); now < keepalive_time) return keepalive_time;
+    for (const auto& channel : channels_) channel->sender.forget_reverse_queue();
     const Schedule schedule = sender_.update_schedule(now);
     contact_ = schedule.assignments.empty() ? Contact::searching : Contact::keepalive_sent;
     if (!is_searching()) {

@@ -46,7 +46,7 @@ void ChannelSender::start_term() {
   const Duration rtt = get_rtt();
   log_.clear();
   forward_delay_ = reverse_delay_ = {};
-  base_delay_ = {};
+  base_delay_ = base_reverse_delay_ = {};
   sample_ = {};
   assume_path(rtt, {});
   controller_.start_term();
@@ -91,6 +91,11 @@ ChannelSender::Burst ChannelSender::start_control_burst(TimePoint now) {
   }
   if (log_.forget_before(now - record_lifetime)) mtu_prober_.cancel_probes();
   return {.now = now, .microseconds_per_byte = 1e6 / controller_.get_pacing_rate(carries_slow_start_, now)};
+}
+
+void ChannelSender::forget_reverse_queue() {
+  if (reverse_delay_.has_sample() && reverse_delay_.get_mean() - base_reverse_delay_.get_minimum() > max_stale_delay)
+    reverse_delay_.assume(base_reverse_delay_.get_minimum());
 }
 
 bool ChannelSender::can_continue_burst(const Burst& burst) const {

@@ -55,7 +55,12 @@ class ChannelSender {
   // `peer_time` is the time of the receipt according to PeerClock. Returns whether the receipt settles a datagram.
   bool handle_receipt(const ChannelReceipt& receipt, TimePoint peer_time, TimePoint now);
   // A timestamp of the peer took `delay` on this channel.
-  void add_reverse_delay(Duration delay) { reverse_delay_.add_sample(delay); }
+  void add_reverse_delay(Duration delay, TimePoint now) {
+    reverse_delay_.add_sample(delay);
+    base_reverse_delay_.add_sample(delay, now);
+  }
+  // Call it after a silence of the peer, which shows that nothing waits in the channel's reverse queue.
+  void forget_reverse_queue();
 
   // Other channels could easily carry what this one does, so a long queue on it counts as a stall.
   void set_replaceable(bool is_replaceable) { is_replaceable_ = is_replaceable; }
@@ -139,6 +144,7 @@ class ChannelSender {
   DelayEstimator forward_delay_;
   DelayEstimator reverse_delay_;
   MinimumFilter base_delay_;
+  MinimumFilter base_reverse_delay_;
   RateController controller_;
   MtuProber mtu_prober_;
   // The results since the last receipt that had an arrival time.

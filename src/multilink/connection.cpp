@@ -195,7 +195,7 @@ bool Connection::apply_receipt(Channel& channel, const ReceiptFrame& receipt, Da
       peer_clock_.convert_timestamp(receipt.timestamp, channel.sender.get_reverse_delay().get_mean(), now);
   const Duration delay = now - peer_time;
   const bool is_newest = peer_time >= newest_peer_time_;
-  channel.sender.add_reverse_delay(delay);
+  channel.sender.add_reverse_delay(delay, now);
   // Probes and answers travel on every channel, whereas regular receipts take the fastest ones.
   if (flags.is_probe || flags.is_answer) {
     assume_return_delay();
