@@ -41,7 +41,7 @@ export function drawPlot(container, allSeries, {startTime, endTime, formatTime, 
   const scaleTime = time => MARGIN.left + (time - startTime) / (endTime - startTime) * (width - MARGIN.left - MARGIN.right);
   const scaleValue = value => HEIGHT - MARGIN.bottom - value / (step * stepCount) * (HEIGHT - MARGIN.top - MARGIN.bottom);
 
-  const svg = createSvgElement("svg", {width, height: HEIGHT, role: "img"});
+  const svg = createSvgElement("svg", {width, height: HEIGHT, viewBox: `0 0 ${width} ${HEIGHT}`, role: "img"});
   for (let index = 0; index <= stepCount; ++index) {
     const y = scaleValue(index * step);
     svg.append(createSvgElement("line", {x1: MARGIN.left, x2: width - MARGIN.right, y1: y, y2: y}),
