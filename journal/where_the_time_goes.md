@@ -74,3 +74,22 @@ work is in coordination:
 In every run, 5,052 to 11,231 of about 285,000 joins were first refused with `timeout`, and accepted up to 3 s later. The dilated run had none.
 
 The cluster took 77 core-hours.
+
+## After cells, batches and the gateway's one pass
+
+The peak of a review's `peak.toml` on an idle machine with 32 CPUs, dilated 6 times, in three alternating runs. All six delivered everything with no violation. The baseline a97a3ae0 has 6 threads per gateway, and 145f81bc has 4.
+
+| | a97a3ae0 | 145f81bc |
+|---|---|---|
+| Gbit per CPU-second; the limit is 2.7 | 0.745, 0.844, 0.792 | 1.036, 1.032, 1.085 |
+| OpenVPN, just after the run | | 1.098, 1.113, 1.067 |
+| CPU-seconds in 4 s, medians: servers, gateways, their interrupts, etcd | 156, 99, 50, 2.2 | 132, 67, 32, 2.0 |
+| CPUs of a worker: half, 90%, the busiest | The busiest: 0.83 to 1.03 | 0.66, 0.73, 0.71 to 0.82 |
+| CPUs of a gateway thread | The busiest: 0.77 to 0.84 | 0.70, 0.76, 0.83 to 0.92 |
+| A worker's time: user, kernel, queued, asleep | | 42, 25, 14, 19% |
+| A gateway thread's | | 24, 45, 15, 16% |
+| A call's added delay: median, p99 | 9.3, 16.4 to 16.8 ms | 9.3, 17.7 to 17.8 ms |
+
+**The gain is 1.31 times, and the goal of 1.5 is missed.** So are OpenVPN's figure, the limit of 0.8 CPUs, and the guard on the calls' p99, which is 1.1 ms worse. Nothing uses a disk or waits for a peer, and the busiest thread has at most 30% more load than
+the median. So each packet must still cost less. Servers now take 57% of the time, and 63% of a worker's is its own logic, which has no single large part ([batch_level.md](batch_level.md)). Cells
+send more datagrams through tunnels, and what that costs the servers was not measured alone. [zone_power_loss.md](zone_power_loss.md) has the phases of a zone's failure.

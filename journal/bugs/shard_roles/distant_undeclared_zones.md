@@ -13,4 +13,6 @@ Real processes, one run each:
 **Known.** Most loss is `no_owner`, and trunks disconnect. Many standbys are removed at the same moments, so several TCP connections stall together. Joins are refused with `timeout` from
 the first second, because the measured round trip rises by only 4 ms a second. With the lab's own `[zones]` and declared zones, 40,000 sites pass at 6 Gbit/s.
 
-**Not known.** Why the connections stall, whether the relay has a part in it, and whether release 0.3.0 does the same.
+**It is a regression.** In the review's run of release 0.3.0, the promises held with this scenario.
+
+**Not known.** Why the connections stall, and which commit before f5f03d77 began it.
