@@ -1,19 +1,23 @@
 # Entry points; CMake does the building. Each target first installs the Debian packages that it lacks.
 
 # One job per core, and at most one per 1.5 GiB of available memory.
-JOBS ?= $(shell awk -v cores="$$(nproc)" \
-  '/^MemAvailable:/ { jobs = int($$2 / 1572864); print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
+select_minimum = $(shell echo $$(($(1) < $(2) ? $(1) : $(2))))
+MEMORY_JOBS := $(shell awk '/^MemAvailable:/ { jobs = int($$2 / 1572864); print (jobs < 1 ? 1 : jobs) }' /proc/meminfo)
+JOBS ?= $(call select_minimum,$(shell nproc),$(MEMORY_JOBS))
 JOBS := $(JOBS)
 # Tests that run real processes against real timeouts get 6 cores each, and never run beside a compiler.
 REAL_TIME_JOBS ?= $(shell echo $$(($(JOBS) < 12 ? 1 : $(JOBS) / 6)))
-# On a large machine the stages of `make test` overlap, so that one's last slow file leaves no core idle.
-STAGE_OPTIONS = $(shell [ $(JOBS) -lt 16 ] || echo --jobs=3 --output-sync=line JOBS=$$(($(JOBS) / 2)))
+# On a large machine the four stages that compile for `make test` overlap. clang-tidy and the earlier releases run under
+# `nice`, so they use the cores that the two builds' last slow files leave idle. The sanitizer tests end last, and get every core.
+SANITIZED_TEST_JOBS ?= $(JOBS)
+STAGE_JOBS = $(call select_minimum,$(JOBS) / 2,($(MEMORY_JOBS) + 2) / 3)
+STAGE_OPTIONS = $(shell [ $(JOBS) -lt 16 ] || echo --jobs=4 --output-sync=line JOBS=$(STAGE_JOBS) SANITIZED_TEST_JOBS=$(JOBS))
 PREFIX ?= /usr/local
 
 SCENARIO_DIRECTORY ?= ../shared/scenarios
 PROGRAMS = stackbond-server stackbond-gateway stackbond-agent stackbond-ledger stackbond-radius stackbondctl stackbond-lab
 SOURCES = $(shell find src lab tests bench -name '*.cpp' -o -name '*.h' -o -name '*.c')
-PYTHON_SOURCES = $(wildcard bench/*.py tests/*/*.py tests/*/fixture/*.py) bench/scale_runs
+PYTHON_SOURCES = $(wildcard bench/*.py tests/*/*.py tests/faults/*/*.py) bench/scale_runs
 TYPED_PYTHON_SOURCES = $(filter-out tests/faults/%,$(PYTHON_SOURCES)) $(addprefix tests/faults/fixture/,lab.py runner.py system.py)
 SHELL_SOURCES = .ci/run $(wildcard tools/*.sh model/*.sh packaging/*.sh packaging/debian/*.in packaging/openwrt/* tests/*/*.sh)
 SUDO = $(shell [ "$$(id -u)" = 0 ] || command -v sudo)
@@ -92,7 +96,7 @@ bench: build
 
 test:
 	tools/install_packages.sh agent build demo lint package releases test
-	$(MAKE) $(STAGE_OPTIONS) check-release check-sanitized lint earlier-releases
+	$(MAKE) $(STAGE_OPTIONS) check-sanitized check-release lint earlier-releases
 	$(MAKE) check-sanitized-real-time
 	$(MAKE) check-release-real-time
 
@@ -106,7 +110,7 @@ lint:
 	/usr/bin/python3 -m mypy --strict --ignore-missing-imports --scripts-are-modules --cache-dir build/mypy $(TYPED_PYTHON_SOURCES)
 	$(CONFIGURE) -B build/lint -DCMAKE_BUILD_TYPE=Release -DSTACKBOND_PRECOMPILE_HEADERS=OFF -DSTACKBOND_UNITY_BUILD=all
 	cmake --build build/lint --target generated_headers
-	@echo clang-tidy; tools/run_clang_tidy.sh build/lint $(JOBS) $(filter %.cpp,$(SOURCES))
+	@echo clang-tidy; nice tools/run_clang_tidy.sh build/lint $(JOBS) $(filter %.cpp,$(SOURCES))
 
 format:
 	tools/install_packages.sh lint
@@ -118,28 +122,16 @@ test-release: check-release earlier-releases
 test-sanitized: check-sanitized
 	$(MAKE) check-sanitized-real-time
 
+# The tests that `make test` leaves out.
+test-long: build earlier-releases
+	tools/install_packages.sh demo package test
+	$(CTEST) --test-dir build/release --label-regex '^long_faults' --parallel $(JOBS)
+
 check-release: configure-release
 	tools/install_packages.sh demo package test
 	cmake --build build/release --parallel $(JOBS)
 	$(CTEST) --test-dir build/release --label-exclude '$(REAL_TIME_LABELS)|faults' --parallel $(JOBS) \
 	  --exclude-regex '$(SHARED_FILE_TESTS)'
-
-# The programs that the compatibility tests run beside this build's. They come from the repository's history.
-earlier-releases:
-	tools/install_packages.sh agent build releases
-	tools/build_release.sh eae0d1e all build/releases/eae0d1e $(JOBS)
-	for commit in 15c68c6 91e54e1; do tools/build_release.sh $$commit agent build/releases/$$commit $(JOBS) || exit; done
-
-# The fault tests that `make test` leaves out.
-test-long: configure-release earlier-releases
-	tools/install_packages.sh demo package test
-	cmake --build build/release --parallel $(JOBS) --target $(PROGRAMS)
-	$(CTEST) --test-dir build/release --label-regex '^long_faults' --parallel $(JOBS)
-
-# check-release has built the packages that the installation tests use.
-check-release-real-time:
-	$(CTEST) --test-dir build/release --label-regex '$(REAL_TIME_LABELS)' --parallel $(REAL_TIME_JOBS) --fixture-exclude-setup packages
-	$(CTEST) --test-dir build/release --label-regex '^faults' --parallel $(JOBS)
 
 # Encrypts with OpenSSL, so that both AEAD implementations are tested.
 check-sanitized:
@@ -147,8 +139,19 @@ check-sanitized:
 	$(CONFIGURE) -B build/sanitized -DCMAKE_CXX_FLAGS='$(SANITIZER_FLAGS)' -DSTACKBOND_USE_IPSEC_MB=OFF \
 	  -DSTACKBOND_UNITY_BUILD=all -DSTACKBOND_EXCLUDED_TESTS='end_to_end|installation'
 	cmake --build build/sanitized --parallel $(JOBS)
-	$(CTEST) --test-dir build/sanitized --label-exclude '$(REAL_TIME_LABELS)|$(UNSANITIZED_LABELS)' --parallel $(JOBS) \
+	$(CTEST) --test-dir build/sanitized --label-exclude '$(REAL_TIME_LABELS)|$(UNSANITIZED_LABELS)' --parallel $(SANITIZED_TEST_JOBS) \
 	  --exclude-regex '$(SHARED_FILE_TESTS)'
+
+# The programs that the compatibility tests run beside this build's. They come from the repository's history.
+earlier-releases:
+	tools/install_packages.sh agent build releases
+	nice tools/build_release.sh eae0d1e all build/releases/eae0d1e $(JOBS)
+	for commit in 15c68c6 91e54e1; do nice tools/build_release.sh $$commit agent build/releases/$$commit $(JOBS) || exit; done
+
+# check-release has built the packages that the installation tests use.
+check-release-real-time:
+	$(CTEST) --test-dir build/release --label-regex '$(REAL_TIME_LABELS)' --parallel $(REAL_TIME_JOBS) --fixture-exclude-setup packages
+	$(CTEST) --test-dir build/release --label-regex '^faults' --parallel $(JOBS)
 
 check-sanitized-real-time:
 	$(CTEST) --test-dir build/sanitized --label-regex '$(REAL_TIME_LABELS)' --label-exclude '$(UNSANITIZED_LABELS)' --parallel $(REAL_TIME_JOBS)
@@ -167,7 +170,7 @@ test-threads:
 FUZZ_SECONDS ?= 600
 fuzz:
 	tools/install_packages.sh agent build test
-	CC=clang-14 CXX=clang++-14 $(CONFIGURE) -B build/fuzz -DSTACKBOND_USE_IPSEC_MB=OFF -DSTACKBOND_PRECOMPILE_HEADERS=OFF \
+	CC=clang CXX=clang++ $(CONFIGURE) -B build/fuzz -DSTACKBOND_USE_IPSEC_MB=OFF -DSTACKBOND_PRECOMPILE_HEADERS=OFF \
 	  -DCMAKE_CXX_FLAGS='$(SANITIZER_FLAGS) -fsanitize=fuzzer-no-link -w'
 	cmake --build build/fuzz --parallel $(JOBS) --target fuzzer
 	tools/fuzz.sh build/fuzz/tests/bin/fuzzer build/fuzz/runs $(JOBS) -max_total_time=$(FUZZ_SECONDS)

@@ -8,7 +8,7 @@ from typing import Any
 Table = dict[str, Any]
 DIAL_WINDOW_S = 5
 # The sizes of docs/sizing.md.
-PEAK_SERVERS = {"workers": 2, "gateways": 6, "gateway_threads": 4, "shards": 128}
+PEAK_SERVERS = {"workers": 2, "gateways": 6, "gateway_threads": 5, "shards": 128}
 OWNER_CRASH = {"kind": "server_crash", "servers": "most_bundles"}
 REDIAL_STORM = {"kind": "site_power_loss", "duration_s": 2, "sites_percent": 75, "redial_window_s": 20}
 

@@ -25,5 +25,5 @@ set(ENV{PKG_CONFIG_SYSROOT_DIR} ${sysroot})
 set(CMAKE_CROSSCOMPILING_EMULATOR qemu-${CMAKE_SYSTEM_PROCESSOR} -L /usr/${triplet} -E LD_LIBRARY_PATH=${library_directory})
 
 set(CPACK_DEBIAN_PACKAGE_ARCHITECTURE ${STACKBOND_ARCHITECTURE})
-set(STACKBOND_LIBRARY_PACKAGES
-  "libabsl20220623, libc-ares2, libc6 (>= 2.36), libfmt9, libmnl0, libsodium23, libspdlog1.10, libssl3, libstdc++6 (>= 12), libtomlplusplus3")
+file(STRINGS ${sysroot}/library_packages library_packages)
+string(JOIN ", " STACKBOND_LIBRARY_PACKAGES "libc6 (>= 2.36)" "libstdc++6 (>= 12)" ${library_packages})

@@ -6,7 +6,9 @@ add_library(stackbond_options INTERFACE)
 target_include_directories(stackbond_options INTERFACE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
 target_include_directories(stackbond_options SYSTEM INTERFACE ${PROJECT_BINARY_DIR}/generated)
 target_compile_definitions(stackbond_options INTERFACE STACKBOND_VERSION="${PROJECT_VERSION}")
-target_compile_options(stackbond_options INTERFACE -Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+# Warnings are errors with CI's compiler. A new warning of a later one must not stop a user's build.
+target_compile_options(stackbond_options INTERFACE -Wall -Wextra -Wshadow $<$<VERSION_LESS:${CMAKE_CXX_COMPILER_VERSION},13>:-Werror>
+  -Wno-missing-field-initializers)
 # g++ 12 reports false positives for these in std::string, std::vector and std::optional at -O2.
 target_compile_options(stackbond_options INTERFACE
   $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict -Wno-maybe-uninitialized -Wno-array-bounds -Wno-stringop-overflow -Wno-stringop-overread>)
@@ -122,7 +124,7 @@ endfunction()
 # Compiles NAME.bpf.c, which depends on the headers that follow, into NAME.skel.h for the sources of `target`. That
 # header embeds the programs as NAME_bpf. `gen object` removes their DWARF sections.
 function(stackbond_embed_bpf_program target name)
-  find_program(BPF_COMPILER NAMES clang-14 clang REQUIRED)
+  find_program(BPF_COMPILER clang REQUIRED)
   find_program(BPFTOOL bpftool PATHS /usr/sbin REQUIRED)
   set(skeleton ${PROJECT_BINARY_DIR}/generated/${name}.skel.h)
   add_custom_command(

@@ -1,7 +1,8 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their numbers, what failed, and the choice. An entry is not
-updated when the code changes, so the manual and the code decide. `bugs/AREA/` has one short file for each bug that needed no decision.
+updated when the code changes, so the manual and the code decide. [`bugs/AREA/`](bugs) has one short file for each bug that needed no
+decision. Every author, tester and review that the journal mentions is a language model.
 
 ## Ownership and the ledger
 
@@ -33,11 +34,11 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 
 ## Gateways and the core
 
-- [Many small shards, placed by the gateways](shards.md)
-- [Replacing a failed gateway](gateway_takeover.md), partly superseded by [peer_forwarding.md](peer_forwarding.md)
+- [Many small shards, placed by the gateways](shards.md), partly superseded by [placement_function.md](placement_function.md)
+- [Replacing a failed gateway](gateway_takeover.md), partly superseded by [peer_forwarding.md](peer_forwarding.md) and [lease_by_servers_or_ledger.md](lease_by_servers_or_ledger.md)
 - [Servers as witnesses of the gateways](witnesses.md), superseded by [counter_rows.md](counter_rows.md) and [lease_by_servers_or_ledger.md](lease_by_servers_or_ledger.md)
 - [The routers fence a removed gateway](gateway_removal.md)
-- [Forwarding between gateways instead of waiting for routers](peer_forwarding.md)
+- [Forwarding between gateways instead of waiting for routers](peer_forwarding.md), partly superseded by [arrival_times.md](arrival_times.md)
 - [A fast plain-IP core port](core_port.md)
 - [Guarding the devices below the gateway's interface](device_guard.md)
 - [Acknowledge after the core](acknowledge_after_the_core.md)
@@ -84,7 +85,7 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [A delay floor for BBR](bbr_delay_floor.md)
 - [TCP's slow start on unmeasured channels](slow_start.md)
 - [Channels whose rate varies](variable_channels.md)
-- [Duplicating sparse flows](sparse_flow_duplication.md)
+- [Duplicating sparse flows](sparse_flow_duplication.md), superseded by [real_time_flows.md](real_time_flows.md)
 - [Dormant channels and the light route](dormant_channels.md)
 - [Channels over TCP](tcp_fallback.md)
 - [Policy routing at the site](agent_policy_routing.md)
@@ -97,11 +98,12 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [A large transfer's delay from its handshake on](handshake_delay.md)
 - [When a metered channel starts](metered_channels.md)
 - [Parity and rest beside a call](parity_beside_calls.md)
+- [A call that starts beside transfers](call_starts.md)
 - [Numbering ahead, and what real senders do](numbering_ahead.md)
 
 ## Speed and overload
 
-- [Baseline](baseline.md)
+- [The first baseline](baseline.md), superseded by [lab_baseline.md](lab_baseline.md)
 - [CPU efficiency](efficiency.md)
 - [Batching the wake-ups of the event loop](batch_interval.md)
 - [A link that works per burst](per_burst_link.md)
@@ -125,6 +127,7 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Where the time goes](where_the_time_goes.md)
 - [Overload costs only the excess](fair_share.md)
 - [Calls pass an overload's backlog](calls_under_overload.md)
+- [Light sites and late workers under overload](light_sites_under_overload.md)
 
 ## Monitoring
 
@@ -137,13 +140,14 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [A checker that judges from outside](checker.md)
 - [A range of seeds and reduced plans instead of a list of failed seeds](seed_gate.md)
 - [Two routers in the simulator, and what the checker excuses](simulated_core.md)
-- [One stall rule with a closed list of excuses](stall_rule.md)
-- [The checker and the tests allowed more than the promises](stricter_checker.md)
-- [Deterministic simulation](simulator.md)
+- [One stall rule with a closed list of excuses](stall_rule.md), partly superseded by [seed_gate.md](seed_gate.md)
+- [The checker and the tests allowed more than the promises](stricter_checker.md), partly superseded by [simulated_core.md](simulated_core.md)
+- [Deterministic simulation](simulator.md), partly superseded by [seed_gate.md](seed_gate.md)
 - [The lab's network](lab_network.md)
 - [The load generator](load_generator.md)
 - [The lab on many hosts](many_hosts.md)
 - [The time of `make test`](test_time.md)
+- [Fault tests by subsystem, in two targets](test_layout.md)
 - [The tests of the faults found in release 0.2.0](case_tests.md)
 - [Reports from the field as tests](field_reports.md)
 - [The lab's corrections, and the baseline for speed work](lab_baseline.md)
@@ -156,11 +160,12 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [Review of the tests that changed since 15c68c6](changed_tests_review.md)
 - [A drain to a host with two emulated CPUs fails](emulated_host_starvation.md)
 - [Figures of release 0.2.0](figures_of_0_2_0.md)
+- [Figures of release 0.4.0](figures_of_0_4_0.md)
 - [Audit of the first use](first_use_audit.md)
 - [Measurements on idle hosts](idle_host_measurements.md)
-- [The lab lost restarted servers after a change of the group key](lab_keeps_old_group_key.md)
 - [Why random plans miss a time limit](late_seeds.md)
 - [Why `zones` plans miss a time limit](late_zone_seeds.md)
+- [Uncounted packets on hosts that stall](uncounted_on_stalling_hosts.md)
 - [Audit of the promises](promise_audit.md)
 - [Random channel sets on real processes](real_random_sets.md)
 - [Review of the tests and promises that changed since eae0d1e](review_of_replaced_tests_0_4_0.md)
@@ -169,5 +174,7 @@ updated when the code changes, so the manual and the code decide. `bugs/AREA/` h
 - [What remains of the 50,000 seeds from 130000000](traced_seeds.md)
 - [The whole peak through faults](peak_runs.md)
 - [First audit of the promises of 0.4.0](promise_audit_0_4_0.md)
+- [Second audit of the promises of 0.4.0](second_promise_audit_0_4_0.md)
 - [Review of the tests that changed with zones and overload](review_of_zones_and_overload_tests.md)
 - [Review of the speed and API changes](review_of_speed_and_api_changes.md)
+- [Review of the last changes before 0.4.0](review_of_release_changes.md)

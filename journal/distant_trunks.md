@@ -38,3 +38,17 @@ CUBIC's rate at that loss is its design. The kernel offers no other algorithm th
 
 The wrong guess was that a restart of BBR measures the path again. It starts from the kernel's lowest round trip of the last 300 s, which in the second
 run was that of the local link. The hosts' generated `sysctl.conf` therefore shortens that window, and the lab does the same.
+
+## A congested link
+
+The chosen rule trusted TCP's smoothed round trip. Behind a deep buffer that includes the queue, so the window grew with the delay that it caused.
+Real processes on 8 CPUs of a busy machine, one run each: 9 servers and 3 gateways in three groups 30 ms apart, 200 sites, and about 170 Mbit/s offered to a link without drops.
+
+| Link | Release 0.3.0 | Before | A round trip above 70 ms shrinks the window at once (chosen) |
+|---|---|---|---|
+| 1,000 Mbit/s | 100% | 100% | 100%; 68% in a run in which the relay itself was 150 ms late |
+| 120 Mbit/s | | | 79%, no move, calls' p99 109 ms; 70% and 10 handovers with the relay 94 ms late |
+| 70 Mbit/s | 50%, 56 bundles moved | 20%, 70% of the calls' packets lost | 45%, 22% of them lost |
+
+At 70 Mbit/s the 18 smallest windows alone queue for 130 ms. A limit relative to the lowest round trip was rejected, because a trunk that connects during the congestion would raise it.
+The cost is that a detour of over 70 ms now limits a trunk that connected before it to its smallest window. The zones' limit is 30 ms.

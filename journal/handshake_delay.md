@@ -27,6 +27,9 @@ The modelled CUBIC loses a little, since it leaves slow start early and then gro
 
 Timing every UDP flow on the dominant channel was rejected on paper. Light flows would start on a cellular channel that is merely presumed wide.
 
+A hold first ended as soon as one second's rate no longer needed it, which one stall of a channel could cause. With the higher of that rate and its mean, repeated BBR on seven sets with a geostationary
+channel went from 88.3 to 89.4% of all channels, and from 76 to 87% in the worst case (simulated, seed 5101). Taking the large first step of [bbr_delay_floor.md](bbr_delay_floor.md) only if it reaches the channel changed nothing.
+
 ## Tried and dropped
 
 While a predicted transfer starts, only the dominant channel carried numbers, so that the others' skew could not end its slow start. No simulated count moved by

@@ -36,3 +36,28 @@ These are the 59 late seeds of 4,000 from 2004000001, on a build with the first 
 | Witnesses that reach the ledger vote through it | Not built. It would help about 21 of the 26, and adds a second path to the rule that keeps two holders apart. |
 
 The goal is missed. Even without the first class, about 1 in 120 seeds would be late. [seed_gate.md](seed_gate.md) has the counts.
+
+## A second sorting
+
+Of 6,000 seeds from 3001000001, 73 were late at 82f11e3b. Two further rules ended 7 of them:
+
+| Cause | Rule |
+|---|---|
+| A server counted its trunks as proof of a gateway, and they outlast the gateway's path to the core by 3 s. Its side kept the members meanwhile. | A witness believes the gateways' heartbeats. They also say whether the gateway has neither the ledger nor a quorum of witnesses. |
+| A holder without any trunk gave up its lease only if it had the ledger. | It does so in any case. Others may have the ledger. |
+
+To sort the other 66, a scratch build of the checker excused the times in which a gateway had the ledger, but none that did also reached over a third of the servers. That build was not kept.
+
+| Seeds | Cause |
+|---|---|
+| 42 | They pass with that excuse, so they have a state that the guarantees exclude. Typically one of three zones loses the others but not the ledger, and a second one fails. |
+| 8 | A join. In the two that I traced, all seven timely ports of a geostationary channel led to failed servers. |
+| 16 | Single cases: an owner or a standby that alone lacks the ledger beside another fault, two takeovers in a row, a ledger that loses two thirds of its responses, and upstream stalls on slow channels. |
+
+| Option | Verdict |
+|---|---|
+| Witnesses vote through the ledger | Not built. It cannot help when the missing servers have crashed or lack the ledger. Even without all 42, 1 in 250 seeds would be late. |
+| Twice as many ports for a join | Not built. It would remove about 1 late seed in 750, and add about five requests to every geostationary join of a dial storm. |
+| A holder without a path, a standby and the ledger gives up its lease | Built and removed. It was meant for seed 3001000815, whose path was only degraded. |
+
+The goal is still missed by a factor of ten.

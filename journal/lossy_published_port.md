@@ -18,3 +18,18 @@ tries it continues once a minute, because the modem is then the likely cause.
 `status` names the server for 300 s if two sites have lost datagrams there and the peers' sites have not. One site cannot show that: its loss may have ended just as it left.
 
 **Result.** In one run each of the two `lossy_published_port*` scripts (real processes, a busy machine), no packet was missing and the longest delay was 235 ms.
+
+## One site
+
+`status` named nobody if only one site sent through the lossy port. No rule can blame the server from that. Take a run in which the port drops datagrams from time t
+until the site has left, and one in which the site's line drops the same datagrams and then recovers. No datagram from outside reaches that port afterwards, so every
+process has the same input in both. Only a further sender could tell them apart.
+
+| Option | Verdict |
+|---|---|
+| The server is not ready from one site on | Rejected. Every modem's bad minute would page the operator of a small group, with a wrong cause. |
+| The agent keeps probing from its old port | Not built. It costs metered bytes, and older agents would not do it. |
+| A notice that names the server and both possible causes | Chosen. It is true in both runs, and ends when a site sends through that server without loss, or the loss follows the site to another. |
+
+The notice appears in 198 of 200 simulated cases with 60 to 80% of loss. In the one that I traced, the site left after a stall, so the server probably saw a single interruption.
+A wrong guess was that a last lossless burst had erased the evidence: keeping it for 2 s changed nothing.

@@ -33,6 +33,9 @@ A live UDP stream above the capacity cannot wait for seconds, so the backlog rul
 Counting a lasting backlog as a full load was meant for lossy channels. It gained one case for transfers and lost two for segments of 10 s. It stays, because losses
 would otherwise hide that a channel is full.
 
+A VPN is known only by its first small packet, and its flow was forgotten in each pause of a video. The next segment's backlog then counted as that of a live stream, which metered up to 94% of it.
+Such a flow is now kept for 30 s, as one of QUIC is.
+
 ## Remaining misses
 
 A sender whose window does not fill all near unmetered channels never starts the metered one. A first BBR connection does not reach a geostationary metered channel. The leaks are

@@ -9,7 +9,7 @@ reused. No usage or RADIUS figure fell. There are three finds, of which one lose
 
 ## Method
 
-`tests/faults/random_faults_break_promises.py` runs the deployment guide's three hosts and two routers, with `stackbond-radius` and a
+`tests/faults/audit/random_faults_break_promises.py` runs the deployment guide's three hosts and two routers, with `stackbond-radius` and a
 scripted RADIUS server. Services restart as under their units, and a host that boots gets a new network namespace. Eight sites have
 DSL, cellular and geostationary uplinks, both families, routed prefixes, a rate plan from RADIUS, and flows between two of them. Their
 rates differ by a factor of ten, and total about 1,400 packets per second (2,700 with `--load 2`).
@@ -19,8 +19,8 @@ A round starts with a healthy group, applies 1 to 7 faults, and ends when `statu
 `audit_misses_planted_violations.py` plants 19 kinds of violation in a correct record to show that those checks can fail.
 
 ```sh
-tests/faults/random_faults_break_promises.py --seed 3404 --rounds 10 --fault-counts 4 7
-tests/faults/random_faults_break_promises.py --faults "pause:*/ledger:8@0 restart:holder/bird:3@0.5"
+tests/faults/audit/random_faults_break_promises.py --seed 3404 --rounds 10 --fault-counts 4 7
+tests/faults/audit/random_faults_break_promises.py --faults "pause:*/ledger:8@0 restart:holder/bird:3@0.5"
 ```
 
 A new fault is one entry of `FAULT_FUNCTIONS` and one of `draw_fault`, a new setting a field of `Site`, and a new promise a function in `check_round`.

@@ -7,7 +7,7 @@ It ran nothing, so every verdict rests on the code and the journal's proofs. No 
 
 | Change | Why it does not hold | What to do |
 |---|---|---|
-| `BestChannelTest.APolicerIsNotTakenForRandomLoss` measures seconds 8 to 20 instead of 0 to 20. | The test was right, and the product regressed to 70 to 80% beside a call. Issue 32 asks for 80% in the first 10 s. | Restore the window as an expected failure. It now has a known-issues row. |
+| `BestChannelTest.APolicerIsNotTakenForRandomLoss` measures seconds 8 to 20 instead of 0 to 20. | The test was right, and the product regressed to 70 to 80% beside a call. The target is 80% in the first 10 s. | Restore the window as an expected failure. It now has a known-issues row. |
 | The four-site case of `lossy_published_port_looks_healthy` had to fail. As `lossy_published_port_of_few_sites_looks_healthy` it accepts both results. | It has no bound, so only its set-up can fail. The case is no boundary: the same modem is lossless through another server. | Make two sites enter at the lossy server, and expect a failure. Bound the new `looping_router_loses_unlisted_packets` too. |
 | The excuse for a dead hash bucket applies before *any* fault of the gateway. | Its proof covers a fault that prevents the detection. After a pause of 60 ms or a lossy fabric, the probes still find the bucket and can list its start. | Require that the fault lasts until the bucket's repair or detection time, or ends the tenure. |
 | `can_have_lease` marks a gateway without a lease as impaired. | Only the stall rule needs that. The same mark also widens the excuses for skipped upstream packets (`list_gateway_failures`), unbilled bytes (`may_lose_counts`) and a crash's losses (`find_crash_intervals`), although that gateway runs and has its counts. | Record it apart, and read it only in the stall rule. |
@@ -16,14 +16,14 @@ It ran nothing, so every verdict rests on the code and the journal's proofs. No 
 
 | Change | Reason |
 |---|---|
-| A stall is excused without the ledger and two thirds of the servers. `ShardLeaseTest`, `ShardRoleTest`, `StallCheck` and `PausedWitnessTest` follow. | Issue 31 states the limit, and the [proof](lease_by_servers_or_ledger.md) holds: the other third may have the ledger and take over. A restarted server must catch up before it votes. That is weaker than 0.3.0, and the guarantees now say so. |
+| A stall is excused without the ledger and two thirds of the servers. `ShardLeaseTest`, `ShardRoleTest`, `StallCheck` and `PausedWitnessTest` follow. | The design states the limit, and the [proof](lease_by_servers_or_ledger.md) holds: the other third may have the ledger and take over. A restarted server must catch up before it votes. That is weaker than 0.3.0, and the guarantees now say so. |
 | Queued packets behind a failed owner and holder (`count_hidden_packets`) | Loss is what entered minus what arrived, so it falls short by at most the uncopied packets, which are a stated boundary. The first version needed no fault of the owner and accepted any outage; 2238556f matches the proof. |
 | A link failure within a pause of at most 450 ms | The holder has the same input without the failure, and reports the time. The check is loose, because any later rise of `unobserved_ms` satisfies it. `UnobservedTimeTest` asserts the sum. |
 | A dead hash bucket before a crash | The input and the harm are those of a short fault of a member, which was already exempt. It is a cost and no impossibility: each outage could start 3 s earlier. |
 | A flow that pauses as it leaves a slower path can be out of order. | A tail and a return [give the same input](arrival_times.md), so one of them must lose. `FlowSequencerTest` asserts the choice. |
-| The new `zones` gate allows 5% of late seeds, and at first 3%. | 27 of 1,500 new seeds were late, so 5% of 300 is four standard deviations away, as in [seed_gate.md](seed_gate.md). It does not show issue 31's 0.1%, which is missed. |
+| The new `zones` gate allows 5% of late seeds, and at first 3%. | 27 of 1,500 new seeds were late, so 5% of 300 is four standard deviations away, as in [seed_gate.md](seed_gate.md). It does not show the target of 0.1%, which is missed. |
 | The tests of `scheduling` and `duplicate_sparse_flows` are deleted. | The design deletes those options. A user of the second loses the protection against a clean channel's first black hole. |
-| The pauses of `UnobservedTimeTest` are 2 s apart. Two bounds of outages are wider, by 20 and 50 ms. | Issue 31 drains a host that stalls often. The fixtures now have a witness, as every real group does. |
+| The pauses of `UnobservedTimeTest` are 2 s apart. Two bounds of outages are wider, by 20 and 50 ms. | A host that stalls often now drains itself. The fixtures now have a witness, as every real group does. |
 | The overload test no longer spares a small packet within a bulk flow. | It still spares calls and light bundles, and adds a bulk flow of small packets. |
 | A new routed prefix is tested 10 ms later. The simulator repeats a query during a handover, and may use a site's earlier status. | A new test covers the first 10 ms. A missing counter still counts as 0. |
 

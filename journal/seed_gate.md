@@ -104,3 +104,38 @@ These seeds have a few uncounted packets inside a documented limit. The checker 
 | `faults` 2010200183 | An owner crashes, its holder 5 ms later, and the site loses power 250 ms later. The checker needs the two crashes to overlap, and the owner was back after 3 ms. |
 | `zones` 2004001275, on later builds | A standby drops packets, and its whole zone crashes within 160 ms, while the other zone is cut off. The listed outage covers them. |
 | `faults` 2022000504 | Probably the same: a standby crashes 125 ms after the last such packet, and then every server. |
+
+A model that wrote none of that code checked the seven against the boundaries. All are inside them, and the checker had stated four of them too narrowly. Each correction has a stored plan that fails without it.
+
+| Seeds | Why no gateway can know | Correction |
+|---|---|---|
+| 2006001672, 2008001278 | A bucket that is dead behind a failed router gives the same input as one that fails as the router returns. | The detection time runs only while the path works. |
+| 2006001047, 2008001683 | The router dropped the packets, between two probes. | A late router's lack of the packet's own prefix for under 50 ms counts like a link, if it already had the announcement. A review found the first version, for any prefix, too wide. |
+| 2004001275, 2022000504 | The standby lost power together with the servers that had its counts. | The 600 ms of a holder apply to it, if most servers fail too. |
+| 2010200183 | The owner's new process is empty, however soon it returns. | The holder's crash may follow the owner's by 600 ms. |
+
+2008001683 also showed a weakness of the product. A held shard's own probes are 200 ms apart, so a gap of 40 ms was missed although the thread probed every 25 ms. A new holder now probes each of its
+shards in every round for 3 s, when late routers still apply earlier changes. Doing so always would send eight times as many of those probes, so the guarantees state the 200 ms.
+At eae0d1e a thread had one target for its probes, so another shard's missing route could go unnoticed for longer.
+
+## New seeds shortly before the release
+
+Simulated, `-O3`, in batches of 500 from 3100000001 (`faults`), 3200000001 (`drains`), 3300000001 (`zones`), 3400000001 (`core`) and 3500000001 (`stalls`). The machine gave them
+about three CPUs, so **no family reached 50,000**. Each cell has the seeds, and the late ones in brackets.
+
+| Build | `faults` | `drains` | `core` | `zones` | `stalls` |
+|---|---|---|---|---|---|
+| 82f11e3b, from 3001000001 | | | | 6,000 (73) | |
+| d4ddf949 with 91213b01 and a rule that was then removed | 500 (1) | 500 (0) | | 500 (6) | 400 (2), from 3002000001 |
+| d4ddf949 with 91213b01 | 5,500 (31) | 5,500 (0) | 1,500 (1) | 5,000 (51) | |
+| 5496ccc6 | 3,500 (12) | 3,500 (0) | 500 (1) | 3,000 (29) | 1,000 (13) |
+
+No seed broke ownership, order, an acknowledgement or a bill. Four on the last build failed otherwise, and three are known issues. The last is from an unfinished batch.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| `zones` 3300007459, 3300008313 | 24 and 4 uncounted packets, in a listed outage | A standby got packets for 1 to 3 s without a ledger, and lost power with every server that it reached. No copy can exist, and the guarantees say so. The checker allows a standby only 600 ms, and was not widened again. |
+| `stalls` 3500000598 | One packet too many is `unconfirmed`. | The holder crashed 20 ms after a new owner's commit, and that owner 200 ms later. Not traced further. |
+| `zones` 3300009579, also at 82f11e3b | `early_skip` | A stopping holder never handed over. With 29 ms between the zones, the test commit and the grant took over the 250 ms of `max_test_commit_age` in every repeat. Since fixed: that limit grows by six round trips. |
+
+The restore's model passed 50,000 new cases [before](restore_stamps.md), and RADIUS's [52,000](radius_state_machine.md). Neither was repeated.

@@ -2,8 +2,8 @@
 
 ## Problem
 
-Every change to a router needed a login there, and no output had a site's upstream capacity or loss. An operator's review
-(a model that wrote none of the code) called the product undeployable for that. Data caps, delegated prefixes and speed tests need
+Every change to a router needed a login there, and no output had a site's upstream capacity or loss. A trial as an operator
+(by a model that wrote none of the code) called the product undeployable for that. Data caps, delegated prefixes and speed tests need
 the same path, so it had to be general.
 
 ## Transport
@@ -46,6 +46,10 @@ service, and would count as applied. It is rolled back because none of its chann
 A profile is proven when the owner has confirmed the status that the agent sent after applying it. That shows both directions, and takes one round
 trip. A rule of "60 s with service" would roll back good profiles after unrelated outages. The trial is not stored, so a customer's power cycle ends
 a bad profile too.
+
+Simulated seed 2002004776 delivered a profile just before an outage of 62 s, and the site rolled it back for good. A rollback helps only if the profile has changed
+an interface, a gateway, `enabled`, a cap with `"off"`, the routes or the LAN's interface, so any other profile now stays on trial. Trying a rolled-back profile again
+when the former settings also fail was rejected: a slow recovery would repeat a bad profile's outage.
 
 ## Results
 

@@ -22,7 +22,7 @@ and `gateway_faults.toml` met the 1 s. The other changes found four defects:
 
 Random plans now change rate plans, routed prefixes, sites' keys and the group key. No simulated packet uses a routed prefix, and all
 processes change their key at once. The checker does not know the plans, so it reports a packet lost as `rate_plan` as an early skip
-(504650, 602396, 701211: a site above its new plan resends the backlog of an outage). `tests/faults/changes_and_faults_break_record.py` records a run of real processes with all four and
+(504650, 602396, 701211: a site above its new plan resends the backlog of an outage). `tests/faults/audit/changes_and_faults_break_record.py` records a run of real processes with all four and
 an owner's crash; `make test` had none that combined them.
 
 ## Kept

@@ -87,6 +87,23 @@ variants sharing one CPU, because side by side on a loaded machine the same work
 | `-Og` | -13% and -19% | It would slow the simulator's tests. |
 | `-Og` with ASan checks as calls | -26% | It would have to be limited to code that no simulation runs, for about 7 CPU-minutes and a list of targets to maintain. |
 
+## The order of the stages
+
+Before 0.4.0, `make test` took 33 minutes on 32 virtual CPUs, and 42 on another machine. The release build started 3.4 minutes late, because make queued it
+behind its prerequisite. The sanitizer tests ran for 400 s with 16 jobs, mostly alone. The longest tests started last. One run of each variant, the second beside other work:
+
+| Stage | Before | All builds first, then all tests; 8 real-time jobs |
+|---|---|---|
+| Builds and unit tests | 942 s | 1,180 s: 757 s of builds, 298 s of sanitizer tests, 124 s of release tests |
+| Real-time tests | 427 s with 5 jobs | 349 s, with 200 s of timeouts among its 2,556 s of tests |
+
+The guess of 7 minutes less was wrong. With all 32 CPUs busy, a simulation took twice as long, so idle CPUs had been worth less than they seemed. Each barrier
+added a period with few busy CPUs, and the release build under `nice` ended four minutes after the other. Two real-time tests met races in their set-up that five jobs had not shown.
+
+What remains has not been timed as a whole: all four stages start at once, only clang-tidy and the earlier releases run under `nice`, the sanitizer tests get every
+CPU, the regression seeds run in parallel (231 s in series), and long tests start first. Real-time tests run five at a time again. Five tests that moved from
+`make test-long` add about one minute. Not tried: one CPU for the fault scripts that mostly wait. It would save about 2 minutes, and put three etcd members on one CPU.
+
 ## ThreadSanitizer and arm64
 
 ThreadSanitizer needs a third build of nearly everything, and then runs the real-process tests again. arm64 needs a
@@ -95,3 +112,6 @@ download and a fourth, smaller build. Both are targets of their own and not part
 Without suppressions, one run gave 821 reports even with gRPC's own frames suppressed, in Abseil, OpenSSL and upb as
 gRPC's threads call them. Debian's gRPC is not instrumented. `tools/thread_sanitizer.suppressions` lists those libraries,
 so a race that only passes through one of them is not reported.
+
+Before 0.4.0, 463 tests ran under ThreadSanitizer on shared CPUs. They gave two reports, neither of the product's code: libstdc++'s character cache, and a deletion on a
+gRPC thread. Nine tests failed there without a report, so `make test-long` does not call this target.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The brief's 60 Gbit/s needs 110 to 130 CPUs with the generator, and the largest machine has 32. A review ran it with a preloaded
+The target of 60 Gbit/s needs 110 to 130 CPUs with the generator, and the largest machine has 32. A review ran it with a preloaded
 library that slowed `CLOCK_MONOTONIC`. That library left out the BPF programs' clock, the wall clock and etcd, and it kept the slowed
 clock ahead of the kernel's. The deadline filter therefore dropped nothing, and the run proved nothing about gateway faults.
 

@@ -57,7 +57,7 @@ A crash is the silence timeout of 250 ms, the orphans' commits at etcd's measure
 **The data plane computes, at 3.7 to 4.5 times its limit,** evenly over the machines, and over half of it in the kernel. So each packet must cost less: fewer trunks, fuller batches and
 one pass of BPF. That is the next speed work, from the [baseline](lab_baseline.md).
 
-**The control plane waits, and does not compute.** No role's threads were busy for over 30% of any phase, on average. The brief's redial takes 1.01 times its limit, and its crash 2.7 to 3.7 times. So the
+**The control plane waits, and does not compute.** No role's threads were busy for over 30% of any phase, on average. The target's redial takes 1.01 times its limit, and its crash 2.7 to 3.7 times. So the
 work is in coordination:
 
 1. **A site tried the sorted addresses in order,** and a rack or a zone has adjacent ones. Each attempt now crosses the golden section of the list. With 12 of 24 servers lost under
@@ -90,6 +90,6 @@ The peak of a review's `peak.toml` on an idle machine with 32 CPUs, dilated 6 ti
 | A gateway thread's | | 24, 45, 15, 16% |
 | A call's added delay: median, p99 | 9.3, 16.4 to 16.8 ms | 9.3, 17.7 to 17.8 ms |
 
-**The gain is 1.31 times, and the goal of 1.5 is missed.** So are OpenVPN's figure, the limit of 0.8 CPUs, and the guard on the calls' p99, which is 1.1 ms worse. Nothing uses a disk or waits for a peer, and the busiest thread has at most 30% more load than
+**The gain is 1.31 times, and the goal of 1.5 is missed.** So are OpenVPN's figure, the limit of 0.8 CPUs (which [five gateway threads](figures_of_0_4_0.md#gateway-threads) meet), and the guard on the calls' p99, which is 1.1 ms worse. Nothing uses a disk or waits for a peer, and the busiest thread has at most 30% more load than
 the median. So each packet must still cost less. Servers now take 57% of the time, and 63% of a worker's is its own logic, which has no single large part ([batch_level.md](batch_level.md)). Cells
 send more datagrams through tunnels, and what that costs the servers was not measured alone. [zone_power_loss.md](zone_power_loss.md) has the phases of a zone's failure.

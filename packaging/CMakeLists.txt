@@ -87,7 +87,6 @@ if(NOT STACKBOND_AGENT_ONLY)
     DEPENDS adduser iproute2 procps RECOMMENDS stackbond-cli bird2)
   stackbond_add_package(ledger stackbond-ledger 8 "runs one etcd member of the ledger"
     DEPENDS adduser "etcd-server (>= 3.4.21)" nftables RECOMMENDS stackbond-cli)
-  # The library has no stable interface between upstream releases.
   stackbond_add_package(radius stackbond-radius 8 "connects a group to RADIUS servers"
     DEPENDS adduser RECOMMENDS stackbond-cli)
   stackbond_add_package(cli stackbondctl 1 "sets up, provisions and inspects a group" DEPENDS adduser)

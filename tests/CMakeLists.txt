@@ -5,6 +5,8 @@ if(STACKBOND_UNITY_BUILD STREQUAL tests)
 endif()
 
 # Adds the GoogleTest program <name>_tests from the .cpp files of the current directory. ARGN lists its dependencies.
+# CTest starts the tests in descending order of `test_cost`, which a directory with long tests sets.
+set(test_cost 0)
 function(stackbond_add_tests name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_tests ${sources})
@@ -12,7 +14,7 @@ function(stackbond_add_tests name)
   target_link_libraries(${name}_tests PRIVATE stackbond_options GTest::gmock_main ${ARGN})
   target_compile_definitions(${name}_tests PRIVATE STACKBOND_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
   stackbond_use_precompiled_headers(${name}_tests test)
-  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${name})
+  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${name} COST ${test_cost})
 endfunction()
 
 # What a site router of another architecture must agree on with the servers.

@@ -25,6 +25,8 @@ apt_get=(apt-get -qq -o APT::Architecture="$architecture" -o APT::Architectures=
 cd "$state/packages"
 "${apt_get[@]}" download "${packages[@]}"
 for package in *.deb; do dpkg-deb --extract "$package" "$sysroot"; done
+# The shared libraries, on which the packages of a cross build depend.
+printf '%s\n' lib*.deb | sed -n '/-dev_/!s/_.*//p' >"$sysroot/library_packages"
 for package in "${source_packages[@]}"; do
   "${apt_get[@]}" source --download-only "$package"
   mkdir -p "$sysroot/usr/src/$package"

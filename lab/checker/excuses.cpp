@@ -110,6 +110,7 @@ bool OwnerHistory::may_lose_counts(ShardId shard, const DeploymentHistory& histo
         return cause.overlaps(service) && cause.overlaps({crash.begin - usage_delay, crash.end});
       };
       if (crash.end > service.begin && std::ranges::any_of(causes, is_cause)) return true;
+      if (service.contains(crash.begin) && loses_uncopied_counts(history, shard, crash.begin)) return true;
     }
   }
   return false;

@@ -204,6 +204,13 @@ std::vector<Interval> find_holder_lease_losses(const DeploymentHistory& history,
   return select_holder_intervals(history.gateway_lease_losses, history, shard);
 }
 
+bool loses_uncopied_counts(const DeploymentHistory& history, ShardId shard, Duration time) {
+  return std::ranges::any_of(select_holder_intervals(history.gateway_crashes, history, shard),
+                             [&](const Interval& crash) {
+                               return Interval{time, time + replica_age}.contains(crash.begin);
+                             });
+}
+
 bool is_shard_readable(const DeploymentHistory& history, ShardId shard, Duration time) {
   const Interval recent{time - recovery_duration, Duration::max()};
   const auto is_recent = [&](const Interval& outage) { return outage.overlaps(recent); };
@@ -234,6 +241,8 @@ LossExcuses::LossExcuses(const DeploymentHistory& history, ShardId shard, std::s
       listed_outages_(list_outages(history, shard)),
       failover_intervals_(intersect_intervals(uncounted_intervals, listed_outages_)) {
   for (const auto& [gateway, fault] : history.gateway_faults) gateways_.try_emplace(gateway);
+  for (const auto& [time, failure] : history.core_link_failures) gateways_.try_emplace(failure.gateway);
+  const std::vector<Interval> service_outages = select_intervals(history.outages);
   for (const auto& [record, interval] : list_periods(history, shard)) {
     const Duration end = std::min(interval.end, get_run_end(scenario)) + route_change_duration;
     gateways_[record.holder].routes.push_back(
@@ -241,7 +250,9 @@ LossExcuses::LossExcuses(const DeploymentHistory& history, ShardId shard, std::s
   }
   for (auto& [gateway, intervals] : gateways_) {
     for (const Interval& crash : find_crash_intervals(history, gateway)) {
-      const Interval interval = widen_interval(crash, takeover_duration);
+      Interval interval = widen_interval(crash, takeover_duration);
+      // The servers that had the counts of its queued packets have failed too.
+      if (contains_time(service_outages, crash.begin)) interval.begin = crash.begin - replica_age;
       std::ranges::copy(intersect_intervals({&interval, 1}, listed_outages_), std::back_inserter(intervals.crashes));
     }
     std::vector<Interval> reported = list_reported_pauses(history, shard, gateway);

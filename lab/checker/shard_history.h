@@ -18,6 +18,9 @@ std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, 
 // Returns those in which its holder was not impaired, but could have no lease.
 std::vector<Interval> find_holder_lease_losses(const DeploymentHistory& history, ShardId shard);
 
+// Returns whether its holder's process has ended before the counts of `time` had to be at another host.
+bool loses_uncopied_counts(const DeploymentHistory& history, ShardId shard, Duration time);
+
 // Returns whether the shard's holder must answer a query at `time`: it has had no fault, and has reached the ledger,
 // for long enough.
 bool is_shard_readable(const DeploymentHistory& history, ShardId shard, Duration time);

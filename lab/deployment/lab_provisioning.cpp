@@ -12,6 +12,7 @@ std::vector<Pool> list_lab_pools(const ServerSettings& settings, size_t gateway_
   for (size_t index = 0; index < pool_count; ++index) {
     Pool& pool = pools.emplace_back(Pool{get_ipv4_pool(index, pool_count), get_ipv6_pool(index)});
     pool.ipv4_prefix.length = std::max(pool.ipv4_prefix.length, settings.min_pool_prefix_length);
+    pool.ipv6_length = settings.ipv6_length;
     pool.shard_count = static_cast<uint32_t>(settings.shard_count.value_or(0));
     if (!settings.shard_count) pool.gateway_id = static_cast<GatewayId>(index + 1);
   }

@@ -113,17 +113,27 @@ std::vector<TargetResult> judge_calls(const SiteCase& site) {
   }
   std::vector<TargetResult> results;
   if (indexes.empty()) return results;
-  for (const auto& [name, model, flow_count] : {std::tuple("call+20cubic", linux_cubic, 20),
-                                                {"call+bbr", {.uses_bbr = true}, 1},
-                                                {"call+cubic", linux_cubic, 1}}) {
+  for (const auto& [name, model, flow_count, is_call_first] : {std::tuple("call+20cubic", linux_cubic, 20, true),
+                                                               {"20cubic+call", linux_cubic, 20, false},
+                                                               {"call+bbr", {.uses_bbr = true}, 1, true},
+                                                               {"call+cubic", linux_cubic, 1, true}}) {
     BundleRun run(site);
+    std::vector<const BulkFlow*> flows;
+    const auto start_transfers = [&, model = model, flow_count = flow_count] {
+      for (int index = 0; index < flow_count; ++index) {
+        flows.push_back(&run.workloads.start_transfer(site.sender, model));
+        if (flow_count > 1) run.workloads.start_transfer(get_peer(site.sender), model);
+      }
+    };
+    if (!is_call_first) {
+      start_transfers();
+      run.pair.run_for(100ms);
+    }
     const FrameFlow& call = run.workloads.start_frames(site.sender, rate_mbps, 30, rate_mbps < 1.5 ? 500 : 1178);
     run.workloads.start_frames(get_peer(site.sender), 0.08, 50, 200);
-    run.pair.run_for(700ms);
-    std::vector<const BulkFlow*> flows;
-    for (int index = 0; index < flow_count; ++index) {
-      flows.push_back(&run.workloads.start_transfer(site.sender, model));
-      if (flow_count > 1) run.workloads.start_transfer(get_peer(site.sender), model);
+    if (is_call_first) {
+      run.pair.run_for(700ms);
+      start_transfers();
     }
     run.pair.run_for(duration);
     double mbps = rate_mbps;

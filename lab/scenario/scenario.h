@@ -244,6 +244,8 @@ struct ServerSettings {
   Duration ledger_limit_start{};
   // Shrinks each IPv4 pool to this prefix length.
   uint8_t min_pool_prefix_length = 0;
+  // Of each site's prefix. Only the simulator sets it.
+  uint8_t ipv6_length = 64;
   ZoneSettings zones;
 
   [[nodiscard]] size_t get_worker_count() const { return worker_count.value_or(1); }

@@ -1,9 +1,11 @@
 #include "lab/simulator/change_model.h"
 
+#include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
 #include "ledger/keys.h"
 #include "ledger/session_secret.h"
+#include "wire/site_documents.h"
 
 namespace stackbond::lab {
 namespace {
@@ -14,6 +16,7 @@ constexpr Duration rotation_step_interval = 1s;
 // 198.19.0.0/16 is divided into the routed prefixes.
 constexpr uint32_t first_routed_address = 0xc6130000;
 constexpr uint8_t routed_prefix_length = 24;
+constexpr uint16_t speed_step_duration_ms = 1500;
 
 }  // namespace
 
@@ -26,8 +29,11 @@ ChangeModel::ChangeModel(const SimulationPlan& plan, VirtualGroup& group, TimePo
 
 void ChangeModel::apply_change(const OperatorChange& change) {
   if (change.kind == ChangeKind::group_key) return start_key_rotation();
-  if (has_quorum()) return change.kind == ChangeKind::profile ? assign_profile(change) : edit_record(change);
-  events_.schedule_after(retry_interval, [this, &change] { apply_change(change); });
+  if (!has_quorum()) return events_.schedule_after(retry_interval, [this, &change] { apply_change(change); });
+  if (change.kind == ChangeKind::profile) return assign_profile(change);
+  if (change.kind == ChangeKind::pool) return add_pool();
+  if (change.kind == ChangeKind::speed_test) return start_speed_step(change);
+  edit_record(change);
 }
 
 void ChangeModel::edit_record(const OperatorChange& change) {
@@ -70,6 +76,39 @@ void ChangeModel::assign_profile(const OperatorChange& change) {
     record.set_has_unapplied_change(record.owner_id() != 0);
     group_.write_bundle_record(index, record);
   }
+}
+
+// The new pool has the shards of the first one. Its addresses are alternately below and above those of the others.
+void ChangeModel::add_pool() {
+  LedgerModel& ledger = group_.infrastructure.ledger;
+  std::vector<KeyValue> entries = ledger.read_prefix(pool_prefix);
+  std::ranges::reverse(entries);
+  ledger::PoolRecord pool;
+  for (const KeyValue& entry : entries) {
+    STACKBOND_CHECK(pool.ParseFromString(entry.value));
+    pool.set_is_manual(true);
+    pool.set_is_disabled(true);
+    ledger.apply_transaction({.writes = {{entry.key, pool.SerializeAsString()}}});
+  }
+  const size_t index = entries.size();
+  pool.set_ipv4_prefix(fmt::format("100.{}.{}.0/24", index % 2 == 0 ? 63 : 128, index));
+  pool.set_ipv6_prefix(fmt::format("2001:db{}:{}::/48", index % 2 == 0 ? 7 : 9, index));
+  pool.set_name("business");
+  pool.clear_is_disabled();
+  spdlog::info("adding the pool {}", pool.ipv4_prefix());
+  ledger.apply_transaction({.writes = {{fmt::format("{}{}", pool_prefix, index), pool.SerializeAsString()}}});
+}
+
+void ChangeModel::start_speed_step(const OperatorChange& change) {
+  const uint32_t owner_id = group_.read_bundle_record(change.site_index).owner_id();
+  if (owner_id == 0) return;
+  spdlog::info("testing the speed of channel {} of site-{}", change.channel_index, change.site_index);
+  const SpeedStep step{random_.generate_uint64() | 1, static_cast<ChannelIndex>(change.channel_index),
+                       change.is_upstream, change.rate_kbps, speed_step_duration_ms};
+  management::Request request;
+  request.add_bundle_ids(to_underlying(get_bundle_id(change.site_index)));
+  request.set_speed_step(to_byte_string(encode_to_bytes(step)));
+  group_.query_process(get_server_host(owner_id - 1), request, [](const auto& /*response*/) {});
 }
 
 // All processes share one keyring, so the step that only adds the new key would have no effect.

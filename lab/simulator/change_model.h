@@ -15,6 +15,8 @@ class ChangeModel {
   void apply_change(const OperatorChange& change);
   void edit_record(const OperatorChange& change);
   void assign_profile(const OperatorChange& change);
+  void add_pool();
+  void start_speed_step(const OperatorChange& change);
   void start_key_rotation();
   void rewrap_session_secrets();
   [[nodiscard]] bool has_quorum() const;

@@ -40,7 +40,7 @@ STACKBOND_PLAN_FIELDS(Fault, kind, start, duration, direction, server_selector, 
 STACKBOND_PLAN_FIELDS(ZoneSettings, count, round_trip, loss_percent);
 STACKBOND_PLAN_FIELDS(ServerSettings, count, max_bundles, max_channels, max_buffer_mib, seed_bids, worker_count,
                       is_direct_return_enabled, publication, fabric_mtu, gateway_count, shard_count, has_shared_hosts,
-                      zones);
+                      zones, ipv6_length);
 STACKBOND_PLAN_FIELDS(Scenario, seed, duration, warmup, stall_limit, servers, profiles, groups, traffic, faults,
                       has_managed_sites);
 STACKBOND_PLAN_FIELDS(Degradation, max_delay, loss_probability, duplication_probability);
@@ -49,7 +49,7 @@ STACKBOND_PLAN_FIELDS(CoreScope, router_index, family, gateway_index, direction,
 STACKBOND_PLAN_FIELDS(HostFilter, hosts, peers, ports);
 STACKBOND_PLAN_FIELDS(Disturbance, kind, start, duration, host, peer, thread_index, trigger, degradation,
                       ledger_degradation, core_scope, route_delay, host_filter);
-STACKBOND_PLAN_FIELDS(OperatorChange, kind, start, site_index, rate_kbps, profile_text);
+STACKBOND_PLAN_FIELDS(OperatorChange, kind, start, site_index, rate_kbps, profile_text, channel_index, is_upstream);
 STACKBOND_PLAN_FIELDS(SimulationPlan, scenario, disturbances, changes, router_count, session_timeout,
                       route_update_interval, extra_core_delays, max_clock_drift, is_crash_announced, recovery_deadline,
                       is_lossless, max_added_delay, idle_timeout, max_term_datagram_count);

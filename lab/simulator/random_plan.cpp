@@ -70,6 +70,7 @@ class PlanGenerator {
     draw_servers();
     is_large_ = family == PlanFamily::large;
     if (family == PlanFamily::zones || (is_large_ && draw_chance(0.5))) return generate_zone_plan();
+    if (family == PlanFamily::stalls) return generate_stall_plan();
     if (is_large_) enlarge_group();
     const bool has_disturbances = draw_chance(0.5);
     for (size_t count = draw_between(1, family == PlanFamily::core ? 3 : max_fault_count); count > 0; --count) {
@@ -109,6 +110,33 @@ class PlanGenerator {
     add_random_profiles(plan_);
     set_run_end(plan_);
     return plan_;
+  }
+
+  SimulationPlan generate_stall_plan() {
+    generate_zone_plan();
+    const ServerSettings& servers = scenario_.servers;
+    const Duration max_pause = draw_log_uniform(100ms, 800ms);
+    // The stalls take about 3 to 25% of the time.
+    const Duration max_interval = draw_log_uniform(2 * max_pause, 20 * max_pause);
+    for (size_t index = 0; index < servers.count; ++index)
+      draw_stalls(get_server_host(index), 1 + servers.get_worker_count(), max_pause, max_interval);
+    for (size_t index = 0; index < servers.gateway_count.value(); ++index)
+      draw_stalls(get_gateway_host(index), 1, max_pause, max_interval);
+    set_run_end(plan_);
+    return plan_;
+  }
+
+  // Half of the stalls stop one thread, and the others the whole process.
+  void draw_stalls(FabricHost host, size_t thread_count, Duration max_pause, Duration max_interval) {
+    for (Duration time = random_.draw_duration(max_interval); time < fault_window;) {
+      Disturbance pause{DisturbanceKind::thread_pause, time, draw_log_uniform(20ms, max_pause), host};
+      const bool stops_process = draw_chance(0.5);
+      const size_t stopped_index = random_.draw_index(thread_count);
+      for (; pause.thread_index < thread_count; ++pause.thread_index) {
+        if (stops_process || pause.thread_index == stopped_index) plan_.disturbances.push_back(pause);
+      }
+      time += pause.duration + random_.draw_duration(max_interval);
+    }
   }
 
   void enlarge_group() {

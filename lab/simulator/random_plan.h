@@ -9,7 +9,8 @@ namespace stackbond::lab {
 // drains Drains of gateways while routers follow late or never. No packet may be lost.
 // zones  Faults of zones, of pairs of hosts and of the links between hosts, beside a few of the first family.
 // large  A plan of `faults` or of `zones`, in a group that has cells and samples.
-STACKBOND_NAMED_ENUM(PlanFamily, faults, core, drains, zones, large);
+// stalls A plan of `zones` in which every process also stalls again and again, as on hosts that lack CPU time.
+STACKBOND_NAMED_ENUM(PlanFamily, faults, core, drains, zones, large, stalls);
 
 // Returns a group with a few sites.
 SimulationPlan make_random_plan(uint64_t seed, PlanFamily family = PlanFamily::faults);

@@ -180,11 +180,14 @@ Report Simulation::finish() {
     const SiteView& view = sites[index].status ? sites[index] : earlier_sites[index];
     const ledger::BundleRecord record = group_.read_bundle_record(index);
     const uint32_t offline_time = record.site_log().offline_time();
-    if (view.state == RolloutState::applied && view.is_restricted == record.is_restricted() && offline_time == 0)
+    const uint32_t prefix_length = view.status ? view.status->delegated_prefix.length : 0;
+    if (view.state == RolloutState::applied && view.is_restricted == record.is_restricted() && offline_time == 0 &&
+        prefix_length == record.ipv6_prefix_length())
       continue;
     report["failures"].push_back(fmt::format(
-        "the profile of site-{} is {}; is_restricted is {} at its owner and {} in the ledger; offline_time={}", index,
-        get_name(view.state), view.is_restricted, record.is_restricted(), offline_time));
+        "the profile of site-{} is {}; is_restricted is {} at its owner and {} in the ledger; offline_time={} "
+        "delegated_length={}",
+        index, get_name(view.state), view.is_restricted, record.is_restricted(), offline_time, prefix_length));
     report["simulation"]["missing_profile"] = true;
   }
   if (const size_t count = maintenance_->get_pending_restart_count(); count > 0) {

@@ -90,7 +90,9 @@ struct Disturbance {
 // group_key      The group key is rotated.
 // profile        The group's only profile gets `profile_text`. Only this site and all later ones have it.
 // restriction    The site's restriction begins or ends. All of the workload is among the restricted_prefixes.
-STACKBOND_NAMED_ENUM(ChangeKind, rate_plan, routed_prefix, site_key, group_key, profile, restriction);
+// pool           A pool is added, and the earlier ones become manual and disabled.
+// speed_test     The site's owner runs a speed test's longest step at `rate_kbps`.
+STACKBOND_NAMED_ENUM(ChangeKind, rate_plan, routed_prefix, site_key, group_key, profile, restriction, pool, speed_test);
 
 // A change of the configuration that must interrupt nothing.
 struct OperatorChange {
@@ -99,6 +101,9 @@ struct OperatorChange {
   size_t site_index = 0;
   uint32_t rate_kbps = 0;
   std::string profile_text;
+  // Of a speed_test.
+  size_t channel_index = 0;
+  bool is_upstream = false;
 };
 
 struct SimulationPlan {

@@ -103,8 +103,9 @@ void VirtualGroup::add_subscriber(size_t site_index, const Key& public_key) {
   ledger::BundleRecord record;
   record.set_name(fmt::format("site-{}", site_index));
   record.set_public_key(to_byte_string(public_key));
-  record.set_ipv4_address(block.ipv4_prefix.address.to_ipv4() + offset);
-  record.set_ipv6_prefix(block.ipv6_prefix.value().address.get_word(0) + offset);
+  record.set_ipv4_address(block.get_addresses(offset).ipv4_address);
+  record.set_ipv6_prefix(block.get_addresses(offset).ipv6_prefix);
+  record.set_ipv6_prefix_length(block.ipv6_length != 64 ? block.ipv6_length : 0);
   record.set_gateway_id(to_underlying(block.shard_id));
   write_bundle_record(site_index, record);
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include "lab/simulator/memory_count_archive.h"
 #include "lab/workload/emulated_router.h"
+#include "provisioning/prefix_range.h"
 
 #include "wire/channel_header.h"
 
@@ -209,9 +210,11 @@ VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, con
 void VirtualGateway::send_core_packet(ByteView packet, Duration delay) {
   // The core port reserves ring space for probes.
   if (thread_.is_paused() && queued_count_ >= core_queue_length && !parse_path_probe(packet)) {
-    IpAddress address = read_ip_destination(packet).value_or(IpAddress());
-    if (!address.is_ipv4()) std::fill_n(&address.bytes[8], 8, 0);
-    ++dropped_counts_[destinations_.contains(address) ? destinations_.at(address) : BundleId{}];
+    const IpAddress address = read_ip_destination(packet).value_or(IpAddress());
+    auto destination = destinations_.end();
+    for (int length = address.is_ipv4() ? 32 : 64; length > 0 && destination == destinations_.end(); --length)
+      destination = destinations_.find({length, truncate_prefix({address}, length).address});
+    ++dropped_counts_[destination != destinations_.end() ? destination->second : BundleId{}];
     return;
   }
   ++queued_count_;

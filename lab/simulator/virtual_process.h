@@ -142,7 +142,7 @@ class VirtualGateway final : public VirtualProcess, private CorePort {
     return arrival_time_;
   }
   void add_destination(const IpPrefix& prefix, BundleId bundle_id) override {
-    destinations_[prefix.address] = bundle_id;
+    destinations_[{prefix.length, prefix.address}] = bundle_id;
   }
 
   GatewayOptions options_;
@@ -153,7 +153,8 @@ class VirtualGateway final : public VirtualProcess, private CorePort {
   StreamEndpoint streams_;
   std::unique_ptr<Gateway> gateway_;
   GatewayRoutes routes_;
-  std::map<IpAddress, BundleId> destinations_;
+  // By the length and the address of a prefix.
+  std::map<std::pair<uint8_t, IpAddress>, BundleId> destinations_;
   size_t queued_count_ = 0;
   // Of the packet that the gateway is handling.
   TimePoint arrival_time_;

@@ -177,7 +177,10 @@ void Site::offer_udp_packet(Direction direction, uint8_t flow, size_t size) {
   const bool is_ipv6 = environment_.plan.scenario.traffic.has_ipv6 && (index_ + flow) % 2 == 1;
   const auto packet = MutableByteView(buffer).first(is_ipv6 ? std::max(size, min_ipv6_packet_size) : size);
   const UdpPacketFields fields{direction, addresses_->ipv4_address, flow, next_packet_ids_[direction]++};
-  is_ipv6 ? write_ipv6_udp_packet(fields, addresses_->get_ipv6_address(), packet) : write_udp_packet(fields, packet);
+  // The host is in the last /64 of the site's prefix.
+  SubscriberAddresses host = *addresses_;
+  host.ipv6_prefix += (uint64_t{1} << (64 - environment_.plan.scenario.servers.ipv6_length)) - 1;
+  is_ipv6 ? write_ipv6_udp_packet(fields, host.get_ipv6_address(), packet) : write_udp_packet(fields, packet);
   offer_packet(direction, flow, packet);
 }
 

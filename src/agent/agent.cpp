@@ -38,6 +38,7 @@ void Agent::Impl::set_channel_transport(ChannelIndex index, ChannelTransport tra
   channels_.at(index).transport = transport;
   if (!get_term()) return;
   session_->link.set_channel_transport(index, transport, now);
+  if (transport == ChannelTransport::tcp) session_->link.resume_channel(index, now);
   session_->link.request_probe(index);
 }
 

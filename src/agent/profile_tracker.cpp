@@ -5,6 +5,19 @@
 #include "base/utf8.h"
 
 namespace stackbond {
+namespace {
+
+// Returns whether the two differ in a setting that decides whether the site reaches the group.
+bool differs_in_connectivity(const AgentConfig& left, const AgentConfig& right) {
+  const auto get_connectivity = [](const UplinkConfig& uplink) {
+    const QuotaConfig hard_quota = uplink.quota.action == OverQuotaAction::off ? uplink.quota : QuotaConfig();
+    return std::tuple(uplink.interface, uplink.gateway, uplink.closure, hard_quota);
+  };
+  return left.routes != right.routes || left.lan_interface != right.lan_interface ||
+         !std::ranges::equal(left.uplinks, right.uplinks, {}, get_connectivity, get_connectivity);
+}
+
+}  // namespace
 
 // An edit of agent.toml, or another release, may have made the stored profile invalid.
 ProfileTracker::ProfileTracker(AgentConfig local_config, const ProfileRecord& record)
@@ -51,13 +64,17 @@ bool ProfileTracker::poll_trial(bool has_service, ChannelMask working_channels, 
     record_.proven_profile = std::move(trial_->profile);
     proven_config_ = std::move(trial_->settings.config);
     result_.state = ProfileState::applied;
-  } else if (now >= trial_->deadline) {
+  } else if (now < trial_->deadline) {
+    return false;
+  } else if (!has_service && !differs_in_connectivity(proven_config_, trial_->settings.config)) {
+    // The outage has another cause, so a rollback would only leave the site with outdated settings.
+    trial_->deadline = now + profile_trial_timeout;
+    return false;
+  } else {
     result_.state = ProfileState::rolled_back;
     result_.error = fmt::format("{} for {} s", has_service ? "none of its channels worked" : "the site had no service",
                                 to_seconds(profile_trial_timeout));
     record_.rollback = result_;
-  } else {
-    return false;
   }
   trial_.reset();
   return true;

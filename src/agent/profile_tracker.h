@@ -4,7 +4,7 @@
 
 namespace stackbond {
 
-// A profile that gives no service for this long is rolled back.
+// A profile that gives no service for this long is rolled back, unless none of its changes can be the cause.
 inline constexpr Duration profile_trial_timeout = 60s;
 
 // What an agent must remember of its profiles through a reboot. A reboot ends a trial, and the group then offers that

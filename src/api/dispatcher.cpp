@@ -71,10 +71,6 @@ void check_call(const Route& route, const ApiCall& call) {
       !absl::StartsWithIgnoreCase(call.request.get_header("content-type"), "application/json")) {
     throw ApiError(415, "with a password, a POST needs Content-Type: application/json");
   }
-  for (const char* header : {"idempotency-key", "if-match", "if-none-match"}) {
-    if (!call.request.is_query() && route.path.starts_with("/v1/profiles") && call.request.headers.contains(header))
-      throw ApiError(400, fmt::format("a change of a profile does not support the header {}", header));
-  }
   for (const auto& [name, value] : call.request.parameters) {
     if (std::ranges::count(route.parameters, name) > 0 || route.path == "/metrics") continue;
     throw ApiError(400, fmt::format("unknown query parameter {}: expected {}{}", quote_input(name),

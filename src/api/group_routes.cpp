@@ -1,13 +1,11 @@
-// The operations on the whole group, its sites and its profiles.
+// The operations on the whole group and its sites.
 
 #include "api/assets.h"
-#include "api/request_body.h"
 #include "api/routes.h"
 #include "monitoring/metric_list.h"
 #include "operations/group_health.h"
 #include "operations/provisioning_commands.h"
 #include "operations/subscriber_usage.h"
-#include "provisioning/profiles.h"
 
 namespace stackbond::ctl {
 namespace {
@@ -80,28 +78,6 @@ ApiResponse handle_pool_list(const ApiCall& call) {
   return make_json_response(run_pool_list(call.acquire_slow_context()->ledger).json);
 }
 
-ApiResponse handle_profile_list(const ApiCall& call) {
-  Json rows = Json::array();
-  for (const auto& [name, entry] : read_profiles(call.acquire_context()->ledger))
-    rows.push_back(describe_profile(entry.profile));
-  return make_json_response({{"profiles", std::move(rows)}});
-}
-
-ApiResponse handle_profile_change(const ApiCall& call) {
-  const ProfileChange change{call.argument,
-                             read_required_text(parse_body(call.request, {"text", "name", "version"}), "text")};
-  return make_json_response(describe_profile(set_profile(call.acquire_context()->ledger, change)));
-}
-
-ApiResponse handle_profile_removal(const ApiCall& call) {
-  validate_profile_name(call.argument);
-  const auto context = call.acquire_slow_context();
-  if (!read_profiles(context->ledger).contains(call.argument))
-    throw ApiError(404, "no profile is named " + call.argument);
-  remove_profile(context->ledger, call.argument);
-  return make_json_response({{"removed", call.argument}});
-}
-
 }  // namespace
 
 std::vector<Route> list_group_routes() {
@@ -118,10 +94,7 @@ std::vector<Route> list_group_routes() {
           {"GET", "/v1/sites/{id}/history", ApiRole::read, {"from", "to"}, handle_site_history},
           {"GET", "/v1/usage", ApiRole::read, {"from", "to", "name"}, handle_usage},
           {"GET", "/v1/events", ApiRole::read, {"after", "limit"}, handle_audit_events},
-          {"GET", "/v1/pools", ApiRole::read, {}, handle_pool_list},
-          {"GET", "/v1/profiles", ApiRole::read, {}, handle_profile_list},
-          {"PUT", "/v1/profiles/{name}", ApiRole::admin, {}, handle_profile_change},
-          {"DELETE", "/v1/profiles/{name}", ApiRole::admin, {}, handle_profile_removal}};
+          {"GET", "/v1/pools", ApiRole::read, {}, handle_pool_list}};
 }
 
 }  // namespace stackbond::ctl

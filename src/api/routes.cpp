@@ -70,6 +70,7 @@ uint32_t ApiCall::get_limit() const { return get_number("limit", /*default_value
 const std::vector<Route>& get_routes() {
   static const std::vector<Route> routes = [] {
     std::vector<Route> list = list_subscriber_routes();
+    std::ranges::move(list_profile_routes(), std::back_inserter(list));
     std::ranges::move(list_group_routes(), std::back_inserter(list));
     return list;
   }();

@@ -66,8 +66,9 @@ struct Route {
 };
 
 std::vector<Route> list_subscriber_routes();
+std::vector<Route> list_profile_routes();
 std::vector<Route> list_group_routes();
-// Returns both lists.
+// Returns all three lists.
 const std::vector<Route>& get_routes();
 
 ApiResponse make_json_response(const Json& json);

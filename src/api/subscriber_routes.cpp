@@ -1,11 +1,9 @@
 // The operations under /v1/subscribers.
 
-#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include "api/conditional_write.h"
 #include "api/request_body.h"
-#include "api/routes.h"
-#include "crypto/primitives.h"
 #include "operations/capture_command.h"
 #include "operations/speed_test.h"
 #include "operations/subscriber_results.h"
@@ -14,98 +12,51 @@
 namespace stackbond::ctl {
 namespace {
 
-constexpr size_t max_idempotency_key_size = 255;
-
 bool is_existing(const Subscriber& subscriber) {
   return subscriber.id != BundleId{} && !subscriber.record.is_removed();
 }
 
-ApiError make_unknown_name_error(const std::string& name) { return {404, "no subscriber is named " + name}; }
-
-// The length keeps two lists of parts apart.
-Key hash_parts(const std::string& first, const std::string& second) {
-  return compute_sha256({view_bytes(fmt::format("{} ", first.size())), view_bytes(first), view_bytes(second)});
-}
-
 // The servers' commits do not change it, and neither does the end of a quarantine.
-std::string compute_entity_tag(const Subscriber& subscriber) {
+std::string compute_subscriber_tag(const Subscriber& subscriber) {
   Json settings = describe_settings(subscriber);
   settings.erase("quarantined");
-  const Key hash = hash_parts("", settings.dump(-1, ' ', false, Json::error_handler_t::replace));
-  return fmt::format("\"{:016x}\"", boost::endian::load_big_u64(hash.data()));
+  return compute_entity_tag(settings);
 }
 
-bool matches_entity_tag(const std::string& header, const Subscriber& subscriber) {
-  const std::vector<std::string> tags = absl::StrSplit(header, absl::ByAnyChar(", "), absl::SkipEmpty());
-  return is_existing(subscriber) && (header == "*" || std::ranges::count(tags, compute_entity_tag(subscriber)) > 0);
-}
-
-// Checks a request's conditions against the state that its commit replaces.
-class ConditionalWrite {
+class SubscriberWrite : public ConditionalWrite {
  public:
-  explicit ConditionalWrite(const ApiCall& call) : call_(call) {
-    validate_subscriber_name(call.argument);
-    const std::string key = call.request.get_header("idempotency-key");
-    if (key.size() > max_idempotency_key_size)
-      throw std::invalid_argument(fmt::format("the Idempotency-Key exceeds {} characters", max_idempotency_key_size));
-    if (key.empty()) return;
-    const Key content_hash = hash_parts(call.request.method + call.request.path, call.request.body);
-    identity_.emplace().set_key_hash(boost::endian::load_big_u64(hash_parts(call.caller.token_name, key).data()));
-    identity_->set_content_hash(boost::endian::load_big_u32(content_hash.data()));
-  }
+  explicit SubscriberWrite(const ApiCall& call) : ConditionalWrite(call, "subscriber"), backend_(call.backend) {}
 
   // These two return the subscriber after the request, or as it is now if the request has been applied before.
   Subscriber commit_change(SubscriberChange change) {
-    call_.backend.require_ledger();
-    change.remote_request = make_remote_request();
-    return complete_write(call_.backend.changes.commit_change(change));
+    backend_.require_ledger();
+    change.remote_request = make_subscriber_request();
+    return complete_write(backend_.changes.commit_change(change));
   }
 
-  Subscriber commit_removal(LedgerClient& client) {
-    return complete_write(remove_subscriber(client, call_.argument, make_remote_request()));
+  Subscriber commit_removal(LedgerClient& client, const std::string& name) {
+    return complete_write(remove_subscriber(client, name, make_subscriber_request()));
   }
-
-  [[nodiscard]] bool has_created_subscriber() const { return !is_repeat_ && !is_existing(stored_); }
 
  private:
-  RemoteRequest make_remote_request() {
-    return {call_.get_actor(), identity_, std::bind_front(&ConditionalWrite::check_state, this)};
+  RemoteRequest<Subscriber> make_subscriber_request() {
+    return make_remote_request<Subscriber>([this](const Subscriber& stored) {
+      stored_ = stored;
+      return is_existing(stored) ? ResourceState{compute_subscriber_tag(stored)}
+                                 : ResourceState{.is_removed = stored.record.is_removed()};
+    });
   }
 
   Subscriber complete_write(std::optional<Subscriber> result) {
-    if (refusal_) throw ApiError(*refusal_);
-    return is_repeat_ ? stored_ : std::move(result).value();
+    throw_refusal();
+    if (!is_repeat()) return std::move(result).value();
+    if (stored_.id == BundleId{}) throw ApiError(503, "a request with this Idempotency-Key is adding the subscriber");
+    return stored_;
   }
 
-  bool check_state(const Subscriber& stored) {
-    stored_ = stored;
-    refusal_.reset();
-    const auto& requests = stored.record.api_requests();
-    const auto earlier =
-        identity_ ? std::ranges::find(requests, identity_->key_hash(), &ledger::ApiRequest::key_hash) : requests.end();
-    is_repeat_ = earlier != requests.end() || (call_.request.method == "DELETE" && stored.record.is_removed());
-    const std::string expected_tags = call_.request.get_header("if-match");
-    const std::string excluded_tags = call_.request.get_header("if-none-match");
-    if (earlier != requests.end() && earlier->content_hash() != identity_->content_hash()) {
-      refusal_.emplace(422, "another request has had this Idempotency-Key");
-    } else if (is_repeat_) {
-      return false;
-    } else if (!is_existing(stored) && call_.request.method != "PUT") {
-      refusal_ = make_unknown_name_error(call_.argument);
-    } else if (!expected_tags.empty() && !matches_entity_tag(expected_tags, stored)) {
-      refusal_.emplace(412, "the subscriber has changed since the ETag in If-Match; read it again");
-    } else if (!excluded_tags.empty() && matches_entity_tag(excluded_tags, stored)) {
-      refusal_.emplace(412, "the subscriber exists, which If-None-Match excludes");
-    }
-    return !refusal_;
-  }
-
-  const ApiCall& call_;
-  std::optional<ledger::ApiRequest> identity_;
-  // These three are of the latest attempt.
+  ApiBackend& backend_;
+  // Of the latest attempt.
   Subscriber stored_;
-  bool is_repeat_ = false;
-  std::optional<ApiError> refusal_;
 };
 
 // `confirm` is called only if the subscriber has a fenced owner, and returns why the fence is not confirmed.
@@ -122,13 +73,13 @@ ApiResponse make_write_response(const ApiCall& call, const Subscriber& subscribe
   if (!report.error.empty()) report.warnings.push_back(report.error);
   ApiResponse response = make_report_response(report);
   response.status = report.error.empty() ? status : 202;
-  response.headers["etag"] = compute_entity_tag(subscriber);
+  response.headers["etag"] = compute_subscriber_tag(subscriber);
   return response;
 }
 
 Subscriber read_existing_subscriber(LedgerClient& client, const std::string& name) {
   Subscriber subscriber = find_subscriber(client, name).value_or(Subscriber());
-  if (!is_existing(subscriber)) throw make_unknown_name_error(name);
+  if (!is_existing(subscriber)) throw ApiError(404, "no subscriber is named " + name);
   return subscriber;
 }
 
@@ -148,46 +99,52 @@ ApiResponse handle_subscriber_list(const ApiCall& call) {
 ApiResponse handle_subscriber_read(const ApiCall& call) {
   const Subscriber subscriber = read_existing_subscriber(call.acquire_context()->ledger, call.argument);
   ApiResponse response = make_json_response(describe_settings(subscriber));
-  response.headers["etag"] = compute_entity_tag(subscriber);
+  response.headers["etag"] = compute_subscriber_tag(subscriber);
   return response;
 }
 
 ApiResponse handle_subscriber_change(const ApiCall& call) {
-  ConditionalWrite write(call);
+  SubscriberWrite write(call);
   const SubscriberChange change =
       parse_subscriber_body(call.request, call.argument, call.backend.configuration.ledger.default_rates);
   const Subscriber subscriber = write.commit_change(change);
-  return make_write_response(call, subscriber, write.has_created_subscriber() ? 201 : 200,
+  return make_write_response(call, subscriber, write.is_repeat() || write.has_found_resource() ? 200 : 201,
                              [&](Context& context) { return confirm_changes(context, {change}, {subscriber}); });
 }
 
 ApiResponse handle_subscriber_removal(const ApiCall& call) {
-  const Subscriber subscriber = ConditionalWrite(call).commit_removal(call.acquire_context()->ledger);
+  const Subscriber subscriber = SubscriberWrite(call).commit_removal(call.acquire_context()->ledger, call.argument);
   return make_write_response(call, subscriber, 200,
                              [&](Context& context) { return confirm_subscriber_fences(context, {subscriber}); });
 }
 
 // With an Idempotency-Key the secret follows from the caller's token, so a repeat returns it although it is not stored.
+// It also follows from the expiry time, so no later request can make a used secret valid again.
 ApiResponse handle_enrolment_token(const ApiCall& call) {
-  ConditionalWrite write(call);
+  SubscriberWrite write(call);
   const std::chrono::days validity(
       read_integer_field(parse_body(call.request, {"valid_days"}), "valid_days", 1, 3650).value_or(30));
   const Context& configuration = call.backend.configuration;
   if (!configuration.agent_server || !configuration.group_public_key)
     throw ApiError(409, "the configuration of `stackbondctl web` lacks the table [agent]");
   const std::string key = call.request.get_header("idempotency-key");
-  const Key seed = key.empty() ? SystemRandom().generate_array<sizeof(Key)>()
-                               : hash_parts(call.caller.token, call.argument + ' ' + key);
+  const std::string seed =
+      key.empty() ? to_byte_string(SystemRandom().generate_array<sizeof(Key)>()) : call.caller.token;
   EnrolmentToken token{.group_public_key = *configuration.group_public_key, .server = *configuration.agent_server};
-  std::copy_n(seed.begin(), token.secret.size(), token.secret.begin());
-  const ledger::Enrolment enrolment = make_enrolment(token.secret, read_wall_clock() + validity);
-  const Subscriber subscriber = write.commit_change({.name = call.argument, .enrolment = enrolment});
-  if (subscriber.record.enrolment().secret_hash() != enrolment.secret_hash())
+  const auto derive_enrolment = [&](WallTime expiry_time) {
+    const Key hash = hash_parts(seed, fmt::format("{} {} {}", call.argument, to_stored_time(expiry_time), key));
+    std::copy_n(hash.begin(), token.secret.size(), token.secret.begin());
+    return make_enrolment(token.secret, expiry_time);
+  };
+  const Subscriber subscriber =
+      write.commit_change({.name = call.argument, .enrolment = derive_enrolment(read_wall_clock() + validity)});
+  const ledger::Enrolment& enrolment = subscriber.record.enrolment();
+  if (enrolment.secret_hash() != derive_enrolment(to_wall_time(enrolment.expiry_time())).secret_hash())
     throw ApiError(409, "a later request has replaced the token of this Idempotency-Key");
   token.subscriber_id = subscriber.id;
   return make_json_response({{"name", call.argument},
                              {"token", token.to_string()},
-                             {"expiry", format_wall_time(to_wall_time(subscriber.record.enrolment().expiry_time()))}});
+                             {"expiry", format_wall_time(to_wall_time(enrolment.expiry_time()))}});
 }
 
 ApiResponse handle_speed_test(const ApiCall& call) {

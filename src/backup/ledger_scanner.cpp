@@ -35,7 +35,9 @@ std::vector<KeyFamily> list_key_families() {
   std::vector<KeyFamily> families{{std::string(group_prefix)},
                                   {std::string(usage_chunk_prefix), max_chunk_count, true},
                                   {std::string(usage_snapshot_prefix), etcd::PageRange::max_key_count, true},
-                                  {std::string(account_chunk_prefix), max_chunk_count}};
+                                  {std::string(account_chunk_prefix), max_chunk_count},
+                                  // Before the bundles, so that a backup has the change of each of its requests.
+                                  {std::string(request_prefix)}};
   for (PartitionIndex index = 0; index < partition_count; ++index) families.push_back({make_partition_prefix(index)});
   for (const std::string_view prefix : {binding_history_prefix, audit_prefix, radius_prefix})
     families.push_back({std::string(prefix)});

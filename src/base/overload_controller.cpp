@@ -16,6 +16,9 @@ constexpr Duration min_cut_interval = 400ms;
 constexpr Duration response_time = 150ms;
 // A lasting difference from `target_delay` changes the share by as much again within this time.
 constexpr Duration integration_time = 2 * response_time;
+// A delay below the target counts this many times. Below its capacity a thread has smaller batches and no idle time,
+// and its delay is still one iteration.
+constexpr int rise_gain = 6;
 // The response to idle time grows with the number of such periods of lasting idleness.
 constexpr Duration release_time = 250ms;
 constexpr Duration max_response_delay = 300ms;
@@ -46,10 +49,14 @@ constexpr double min_packet_rate = 8;
 // No bundle may exceed this rate anyway.
 constexpr double max_packet_rate = 250'000;
 // Neither direction may starve. The owners add the acknowledgements of a download to its upstream share.
-constexpr double max_direction_ratio = 8;
+constexpr double min_direction_ratio = 1.0 / 8;
+// A bundle's downstream share takes at most this many times the CPU time of its upstream share.
+constexpr double max_direction_time_ratio = 2;
 
 // Calls pass the upstream backlog, so it may be this much longer than the other queues.
 constexpr int backlog_delay_divisor = 2;
+// Calls and light bundles pass a downstream queue in which the bundles take turns.
+constexpr int turn_queue_delay_divisor = 3;
 
 // Returns how long `count` packets take at `packet_rate`, weighted like the delay of another queue.
 Duration get_backlog_delay(size_t count, double packet_rate) {
@@ -59,9 +66,8 @@ Duration get_backlog_delay(size_t count, double packet_rate) {
 
 Duration get_longer_delay(OverloadController::QueueDelays delays) { return std::max(delays.down, delays.up); }
 
-// Returns what the gateway's kernel admits. See CorePort::set_thread_share().
 double get_admitted_rate(double offered_rate, double share) {
-  return offered_rate <= share ? offered_rate : std::max(2 * share - offered_rate, share * 2 / 3);
+  return std::min(offered_rate, share * get_admitted_share_fraction(offered_rate, share));
 }
 
 double compute_delay_factor(Duration delay) {
@@ -89,6 +95,7 @@ void OverloadController::update_share(QueueDelays delays, TimePoint now) {
   interval_start_time_ = std::min(interval_start_time_, now);
   const Duration elapsed = now - std::min(std::exchange(update_time_, now), now);
   const Duration idle_time = std::max(elapsed - std::exchange(busy_time_, {}), Duration::zero());
+  if (!options_.is_downstream_fifo) delays.down /= turn_queue_delay_divisor;
   // A packet may have arrived at the end of the idle time.
   for (Duration* const delay : {&delays.down, &delays.up}) *delay = std::max(*delay - idle_time, Duration::zero());
   interval_idle_time_ += idle_time;
@@ -113,9 +120,11 @@ void OverloadController::update_sample(QueueDelays delays, Duration up_delay, Du
   update_trend(get_longer_delay(delays), delay, now);
   if (sample_start_time_ == no_deadline) return restart_sample(delays, now);
   const Duration duration = now - sample_start_time_;
+  // The size of a queue with turns is reported in steps, so a short sample would make a further cut far too deep.
+  const Duration min_duration = is_limiting() && !options_.is_downstream_fifo ? trend_period : min_sample_duration;
   // Long iterations that follow each other are evidence enough, and each one adds much to the backlog.
   const int min_update_count = min_sample_update_count - (has_steep_backlog(delays.up_backlog_count, now) ? 1 : 0);
-  if ((++sample_update_count_ < min_update_count && elapsed < min_stall_duration) || duration < min_sample_duration ||
+  if ((++sample_update_count_ < min_update_count && elapsed < min_stall_duration) || duration < min_duration ||
       down_.sample.size() + up_.sample.size() < min_sample_packet_count) {
     return;
   }
@@ -173,7 +182,11 @@ double OverloadController::estimate_fair_rate(QueueDelays delays, TimePoint now)
     return std::clamp(seconds - to_seconds(delay - direction.sample_start_delay), seconds / max_offered_multiple,
                       seconds);
   };
-  const double down_seconds = options_.is_downstream_fifo ? get_arrival_seconds(down_, delays.down) : seconds;
+  // A queue with turns grows by the packets beyond the sample. The socket behind it is as late as the upstream ones.
+  const Duration down_growth = turn_queue_delay_divisor * std::max(delays.down - down_.sample_start_delay, Duration());
+  const double down_seconds = options_.is_downstream_fifo ? get_arrival_seconds(down_, delays.down)
+                                                          : std::min(seconds / (1 + to_seconds(down_growth) / seconds),
+                                                                     get_arrival_seconds(up_, delays.up));
   // More packets have arrived than the sample has if the backlog has grown.
   const double growth_ratio = static_cast<double>(std::max(delays.up_backlog_count, sample_start_backlog_count_) -
                                                   sample_start_backlog_count_) /
@@ -217,7 +230,9 @@ void OverloadController::finish_interval(TimePoint now) {
   if (idle_seconds < max_idle_share * seconds) saturation_time_ = now;
   const double idle_gain = std::max(1.0, to_seconds(now - saturation_time_) / to_seconds(release_time));
   // The backlog that has caused a cut must not lower the share for the time after it.
-  const double error = to_seconds(target_delay - std::min(std::max(down_delay, up_delay), 2 * target_delay));
+  const Duration margin = target_delay - std::max(down_delay, up_delay);
+  const double error =
+      to_seconds(std::clamp(margin > 0ms ? rise_gain * margin : margin, -target_delay, 2 * target_delay));
   base_rate_ *=
       std::exp((idle_gain * idle_seconds + error * seconds / to_seconds(integration_time)) / to_seconds(response_time));
   base_rate_ = base_rate_ < max_packet_rate ? std::max(base_rate_, min_packet_rate) : 0;
@@ -230,7 +245,7 @@ double OverloadController::get_direction_ratio() const {
   if (down_.packet_rate < 1 || up_.packet_rate < 1) return 1;
   const double ratio =
       options_.upstream_cost * (down_.cost_rate / down_.packet_rate) / (up_.cost_rate / up_.packet_rate);
-  return std::clamp(ratio, 1 / max_direction_ratio, max_direction_ratio);
+  return std::clamp(ratio, min_direction_ratio, max_direction_time_ratio * options_.upstream_cost);
 }
 
 // A direction pays for its own backlog. A lower downstream share loses packets, and the sites hold the upstream ones.

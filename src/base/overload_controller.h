@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <vector>
@@ -22,6 +23,13 @@ constexpr uint32_t select_lower_rate(uint32_t first, uint32_t second) {
   return first == 0 || (second != 0 && second < first) ? second : first;
 }
 
+// A bundle that offers more than its share gets less than it, so the share can be higher, and its variation spares the
+// bundles that stay below. The gateway's kernel and ShareFollower apply this.
+inline constexpr double min_share_fraction = 1.0 / 3;
+constexpr double get_admitted_share_fraction(double offered_rate, double share) {
+  return std::clamp(3 - 2 * offered_rate / share, min_share_fraction, 1.0);
+}
+
 // Finds the FairShare at which a packet thread stays busy and its queues stay short. The limits apply before the thread
 // has spent work on a packet: in the gateway's kernel, and at the sites (journal/fair_share.md).
 //
@@ -33,7 +41,7 @@ class OverloadController {
   struct Options {
     // The thread's time for an upstream packet, divided by that for a downstream one.
     double upstream_cost = 1;
-    // Otherwise the bundles take turns in the downstream queue, so its output already shows their share.
+    // Otherwise the bundles take turns in the downstream queue, so only the heavy ones wait in it.
     bool is_downstream_fifo = true;
   };
 

@@ -118,7 +118,7 @@ class CorePort {
   // The kernel drops the bundle's downstream packets above `packet_rate` per second.
   virtual void set_packet_rate_limit(BundleId /*bundle_id*/, uint32_t /*packet_rate*/) {}
   // It also drops those above the lower of two rates of FairShare, that of the bundle's owner and that of this thread,
-  // and spares the bundle's calls. A bundle far above that rate gets two thirds of it. Unused share lasts for
+  // and spares the bundle's calls. A bundle far above that rate gets a third of it. Unused share lasts for
   // `burst_duration`.
   virtual void set_owner_share(BundleId /*bundle_id*/, uint32_t /*packet_rate*/) {}
   virtual void set_thread_share(uint32_t /*packet_rate*/, Duration /*burst_duration*/) {}

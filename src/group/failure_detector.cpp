@@ -16,8 +16,8 @@ constexpr Duration silence_report_lifetime = 3 * heartbeat_interval;
 // When most of a member's monitors have failed too, one monitor that nobody contradicts evicts it after this time.
 constexpr Duration lone_eviction_timeout = timing::resume_limit / 2;
 constexpr Duration alive_report_lifetime = lone_eviction_timeout - 2 * silence_timeout;
-// For each heartbeat.
-constexpr Duration max_round_trip_rise = 200us;
+// For each heartbeat, so the timeouts follow a route that has become 40 ms longer within a second.
+constexpr Duration max_round_trip_rise = 2ms;
 constexpr size_t max_sample_size = 32;
 // A survey starts after so much silence, and has two rounds before an eviction.
 constexpr Duration survey_delay = silence_timeout - 2 * heartbeat_interval;

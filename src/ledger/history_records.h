@@ -28,6 +28,8 @@ inline constexpr std::string_view retention_subject = "+retention";
 inline constexpr std::string_view outage_policy_subject = "+outage_policy";
 inline constexpr std::string_view profile_subject = "+profiles";
 inline constexpr std::string_view api_token_subject = "+api_tokens";
+// Each holds a RequestRecord; see remote_request.h.
+inline constexpr std::string_view request_prefix = "/stackbond/v1/history/requests/";
 // Followed by a date. Each holds a UsageSnapshot.
 inline constexpr std::string_view usage_snapshot_prefix = "/stackbond/v1/history/usage_snapshots/";
 // Followed by "DATE/INDEX". Each holds a UsageChunk.

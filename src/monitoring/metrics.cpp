@@ -114,7 +114,7 @@ void add_shard_metrics(const management::ShardStatus& shard, const ShardTotals& 
   add_direction_metrics(entry->second.down(), {label, tenure, {"direction", "down"}}, metrics);
   add_direction_metrics(entry->second.up(), {label, tenure, {"direction", "up"}}, metrics);
   metrics.add_counter("stackbond_gateway_source_rejected_packets_total",
-                      "Upstream packets whose source address was not the subscriber's.",
+                      "Upstream packets with a foreign source address, or that a restriction forbade.",
                       entry->second.up().source_rejected_packets(), {label, tenure});
 }
 

@@ -35,6 +35,12 @@ void AgentLink::start_term(const TermParameters& parameters, TimePoint now) {
   change_settings(now);
 }
 
+void AgentLink::enqueue_packet(ByteView packet, TimePoint now) {
+  share_follower_.count_packet(packet, now);
+  if (share_follower_.has_share()) apply_fair_share();
+  Connection::enqueue_packet(packet, now);
+}
+
 void AgentLink::open_channel(ChannelIndex index, ChannelPolicy policy, TimePoint now) {
   Channel& channel = get_channel(index, now);
   if (!set_channel_open(channel)) return;
@@ -92,8 +98,16 @@ void AgentLink::apply_rate_plan() {
   rate_plan_expiry_time_ = no_deadline;
   ByteReader reader(get_attachments().get_peer_value());
   const auto kilobits_per_second = reader.read<uint32_t>();
-  set_rate_limit(reader.is_valid() ? kilobits_per_second - kilobits_per_second / 256 : 0);
-  get_sender().set_fair_share(get_attachments().get_peer_load().has_fair_share);
+  const uint32_t limit_kbps = reader.is_valid() ? kilobits_per_second - kilobits_per_second / 256 : 0;
+  set_rate_limit(limit_kbps);
+  get_sender().set_backlog_limits(std::nullopt);
+  share_follower_.set_share(limit_kbps, get_attachments().get_peer_load().share_packet_rate);
+  if (share_follower_.has_share()) apply_fair_share();
+}
+
+void AgentLink::apply_fair_share() {
+  get_sender().get_source().set_rate_limit(share_follower_.get_rate_limit_kbps());
+  get_sender().set_backlog_limits(share_follower_.get_backlog_limits());
 }
 
 void AgentLink::apply_count_mark() {

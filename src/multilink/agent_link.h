@@ -15,6 +15,7 @@ class AgentLink final : public Connection {
   // A later call delivers the complete packets of the previous term, reports its gaps as skip_packets(owner_failure)
   // without counting them in the SiteReport, and resends every unacknowledged packet.
   void start_term(const TermParameters& parameters, TimePoint now);
+  void enqueue_packet(ByteView packet, TimePoint now) override;
   // The link joins an open channel by probing.
   void open_channel(ChannelIndex index, ChannelPolicy policy, TimePoint now);
   void close_channel(ChannelIndex index, TimePoint now);
@@ -68,6 +69,7 @@ class AgentLink final : public Connection {
   void repair_state(uint8_t state_items) override;
 
   void apply_rate_plan();
+  void apply_fair_share();
   void apply_count_mark();
   void change_settings(TimePoint now);
   void apply_acknowledgement(const AcknowledgementFrame& acknowledgement);
@@ -84,6 +86,7 @@ class AgentLink final : public Connection {
   TimePoint settings_change_time_;
   // The rate limit of the previous term applies until the owner's attachment arrives, or until this time.
   TimePoint rate_plan_expiry_time_ = no_deadline;
+  ShareFollower share_follower_;
   Term term_;
   // The packets that were unacknowledged when the term began.
   SequenceRange retained_;

@@ -16,9 +16,11 @@ constexpr Duration timer_slack = 2500us;
 constexpr Duration timeout_margin = 15ms;
 constexpr Duration unknown_delay_timeout = 1200ms;
 constexpr Duration max_timeout = 3s;
-// While the owner is late, each timeout is this much longer, and each receipt with progress restarts it. Otherwise the
-// repairs and probes of all sites would keep the owner overloaded (journal/calls_under_overload.md).
+// While the owner is late, each timeout is at least this much longer, and each receipt with progress restarts it.
+// Otherwise the repairs and probes of all sites would keep the owner overloaded (journal/calls_under_overload.md).
 constexpr Duration late_owner_margin = 400ms;
+// An idle site must still find the successor of a failed owner within the resume limit.
+constexpr Duration max_late_owner_margin = 1s;
 // The ordered stream waits for such a queue. A much longer one would cause retransmission timeouts in TCP.
 constexpr Duration max_replaceable_queue = 80ms;
 // How long an overdue datagram can still be confirmed.
@@ -150,7 +152,10 @@ bool ChannelSender::handle_receipt(const ChannelReceipt& receipt, TimePoint peer
     handle_result(datagram, is_delivered, now);
     has_progress = true;
   });
-  if (newest) handle_arrival(*newest, peer_time - receipt.age, now);
+  if (newest) {
+    receipt_age_ = receipt.age;
+    handle_arrival(*newest, peer_time - receipt.age, now);
+  }
   mtu_prober_.detect_black_hole();
   // While the channel is stalled it carries only probes, so the receipt of a recent one proves that its queue is gone.
   if (is_stalled_ && has_progress && (!log_.has_overdue() || (newest && newest->is_probe))) {
@@ -161,13 +166,18 @@ bool ChannelSender::handle_receipt(const ChannelReceipt& receipt, TimePoint peer
   return has_progress;
 }
 
+// A receipt's age includes the time for which its datagram has waited at the servers.
+Duration ChannelSender::get_lateness_margin() const {
+  return is_owner_late_ ? std::clamp(2 * receipt_age_, late_owner_margin, max_late_owner_margin) : 0ms;
+}
+
 TimePoint ChannelSender::get_deadline() const {
   if (log_.get_in_flight_bytes() == 0) return no_deadline;
   TimePoint deadline = log_.get_data_receipt_time();
-  if (deadline != no_deadline) deadline += get_data_timeout() + (is_owner_late_ ? late_owner_margin : 0ms);
+  if (deadline != no_deadline) deadline += get_data_timeout() + get_lateness_margin();
   if (log_.get_probe_receipt_time() != no_deadline)
     deadline = std::min(deadline, log_.get_probe_receipt_time() + get_probe_timeout());
-  if (is_owner_late_) deadline = std::max(deadline, last_sample_time_ + late_owner_margin);
+  if (is_owner_late_) deadline = std::max(deadline, last_sample_time_ + get_lateness_margin());
   // How long a burst takes on a channel of unknown rate is unknown too, so none is overdue while receipts arrive.
   if (controller_.is_measured() || is_stalled_) return deadline;
   return std::max(deadline, last_sample_time_ + max_thin_line_receipt_gap);
@@ -200,7 +210,8 @@ Duration ChannelSender::get_recent_stall_time(TimePoint now) const {
 }
 
 bool ChannelSender::needs_parity(TimePoint now) const {
-  return random_loss_count_ > 0 && was_recently_full(now) &&
+  const bool is_lossless = random_loss_count_ == 0 && result_count_ >= 16 * loss_memory_count;
+  return !is_lossless && was_recently_full(now) &&
          controller_.get_capacity() * to_seconds(get_base_feedback_delay()) > min_parity_group_count * max_packet_size;
 }
 
@@ -226,7 +237,7 @@ Duration ChannelSender::get_probe_timeout() const {
   const Duration rtt = get_rtt();
   if (rtt == Duration::zero()) return unknown_delay_timeout;
   const Duration deviation = forward_delay_.get_deviation() + reverse_delay_.get_deviation();
-  return std::min(rtt + 3 * deviation + timeout_margin + (is_owner_late_ ? late_owner_margin : 0ms), max_timeout);
+  return std::min(rtt + 3 * deviation + timeout_margin + get_lateness_margin(), max_timeout);
 }
 
 size_t ChannelSender::get_window(TimePoint now) const {
@@ -325,8 +336,9 @@ void ChannelSender::count_random_losses(Duration delay, Duration elapsed, TimePo
   result_count_ *= factor;
   random_loss_count_ = random_loss_count_ < 0.01F ? 0 : random_loss_count_ * factor;
   const bool is_delayed = delay - base_delay_.get_minimum() > 2 * controller_.get_tolerated_delay();
-  if (!is_delayed) random_loss_count_ += loss_count;
-  if (!is_delayed && !is_stalled_ && loss_count > 2) {
+  const bool is_random = !is_delayed && !controller_.has_overshot();
+  if (is_random) random_loss_count_ += loss_count;
+  if (is_random && !is_stalled_ && loss_count > 2) {
     stall_time_ = std::max(get_recent_stall_time(now), get_base_feedback_delay());
     add_penalty(0ms, now);
   }

@@ -67,11 +67,15 @@ class ChannelSender {
   // See OwnerLoad::is_late.
   void set_owner_late(bool is_late) { is_owner_late_ = is_late; }
   void set_sparing(bool is_sparing) { controller_.set_sparing(is_sparing); }
-  // Sets a constant part of get_failure_cost().
-  void set_transport_cost(Duration cost) { transport_cost_ = cost; }
+  // `cost` is a constant part of get_failure_cost(). It is 0 unless the channel uses TCP.
+  void set_transport_cost(Duration cost) {
+    transport_cost_ = cost;
+    controller_.set_over_tcp(cost > 0ms);
+  }
   [[nodiscard]] TimePoint get_deadline() const;
   // Marks the channel as stalled and requests the repair of everything in flight on it.
   void handle_timeout(TimePoint now);
+  void end_stall() { is_stalled_ = false; }
   void trim() { log_.trim(); }
   void prefetch_log(size_t settled_count, size_t added_count) const {
     log_.prefetch_records(settled_count, added_count);
@@ -95,7 +99,7 @@ class ChannelSender {
   [[nodiscard]] Duration get_failure_cost(TimePoint now) const;
   // Returns whether so many recent datagrams were lost without a queue that over 1% of a call would wait for repairs.
   [[nodiscard]] bool has_random_loss() const { return has_random_loss_; }
-  // Returns whether the channel is full and loses datagrams, and parity would replace one sooner than a repair.
+  // Returns whether the channel is full and may lose datagrams, and parity would replace one sooner than a repair.
   [[nodiscard]] bool needs_parity(TimePoint now) const;
   // Returns how many bytes the channel sends in so little time that a real-time packet may wait for them.
   [[nodiscard]] size_t get_prompt_size() const;
@@ -126,6 +130,7 @@ class ChannelSender {
   }
 
  private:
+  [[nodiscard]] Duration get_lateness_margin() const;
   static constexpr uint8_t loss_memory_count = 128;
 
   [[nodiscard]] size_t get_window(TimePoint now) const;
@@ -164,6 +169,8 @@ class ChannelSender {
   float result_count_ = 0;
   Duration transport_cost_{};
   Duration reorder_delay_{};
+  // How long the peer had the newest confirmed datagram before it sent the receipt.
+  Duration receipt_age_{};
   double loss_fraction_ = 0;
   uint64_t lost_count_ = 0;
   // The results in loss_fraction_ since it last decayed, up to loss_memory_count.

@@ -367,6 +367,11 @@ void Connection::set_channel_transport(ChannelIndex index, ChannelTransport tran
       .sender.set_transport_cost(transport == ChannelTransport::tcp ? tcp_retransmission_timeout : 0ms);
 }
 
+void Connection::resume_channel(ChannelIndex index, TimePoint now) {
+  get_channel(index, now).sender.end_stall();
+  request_poll();
+}
+
 bool Connection::send_attachment(TimePoint now) {
   Channel* const channel = attachments_.is_confirmed() ? nullptr : select_control_channel(now);
   if (channel == nullptr) return false;

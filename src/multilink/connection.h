@@ -30,8 +30,10 @@ class Connection : protected ReassemblerListener,
   // While only rationed channels work, the flows that are not real-time share this rate. With 0 they get nothing.
   void set_rationed_rate(uint32_t bytes_per_second);
   void set_channel_transport(ChannelIndex index, ChannelTransport transport, TimePoint now);
+  // The channel has a new TCP connection, whose handshake has shown that the path works. Ends its stall.
+  void resume_channel(ChannelIndex index, TimePoint now);
   // Queues an IP packet of 1 to max_packet_size bytes. Before the first term, packets are only queued.
-  void enqueue_packet(ByteView packet, TimePoint now);
+  virtual void enqueue_packet(ByteView packet, TimePoint now);
   // Sends the peer of the current term up to max_document_size bytes, in place of any earlier document.
   void send_document(Bytes document);
   [[nodiscard]] bool has_unconfirmed_document() const { return has_unconfirmed_document_; }

@@ -10,7 +10,6 @@ constexpr Duration lazy_receipt_pause = get_receipt_delay(ReceiptMode::relaxed);
 // All channels must fail for this long to count as an outage.
 constexpr Duration min_outage_duration = 100ms;
 constexpr Duration max_recovery_time = 15s;
-constexpr Duration max_fair_share_queue_delay = 800ms;
 // A light load stays on its channel until another is faster by this much, or its delay rises by half of slow_exit_skew.
 constexpr Duration light_route_hysteresis = 3ms;
 // For this long a failed channel stays in the scheduler's view.
@@ -146,6 +145,7 @@ Schedule DataSender::update_schedule(TimePoint now, bool needs_steady_delay) {
   FlowQueue& queue = source_.get_queue();
   const QueueSummary summary{
       .real_time_rate = static_cast<double>(queue.get_real_time_rate()),
+      .pending_bytes = source_.get_buffer().get_pending_bytes(),
       .has_tunneled_call = queue.has_tunneled_call(),
       .needs_steady_delay = needs_steady_delay,
       .may_number_ahead = needs_steady_delay && !has_real_time_flow() && source_.get_preloaded_bytes() == 0,
@@ -307,7 +307,8 @@ PacketSource::Context DataSender::prepare_queue(const ChannelSender& fastest, co
   QueueLimits current_limits =
       now < recovery_end_time_ ? QueueLimits{.target = 1000s, .max_priority_delay = 1000s} : queue_limits_;
   if (now - outage_end_time_ > max_queue_delay)
-    current_limits.max_delay = has_fair_share_ ? max_fair_share_queue_delay : max_queue_delay;
+    current_limits.max_delay = backlog_limits_ ? backlog_limits_->max_delay : max_queue_delay;
+  if (backlog_limits_) current_limits.target = std::max(current_limits.target, backlog_limits_->target);
   // Otherwise a queue that the rate limit causes would count as short until PreloadBudget stops the preloading.
   if (current_limits.needs_tail_drop) {
     current_limits.target_bytes = static_cast<size_t>(std::min(
@@ -347,7 +348,9 @@ void DataSender::send_burst(Channel& channel, Threshold threshold, const PacketS
     if (channel.is_slow) {
       source_.write_deep_data(threshold.bytes, channel.partial, datagram.writer, datagram.pieces);
     } else if (channel.partial || threshold.numbers_ahead) {
-      source_.write_data_ahead(context, threshold.bytes, channel.partial, datagram.writer, datagram.pieces);
+      // A channel that no longer numbers ahead only finishes its packet, because repairs may wait for it.
+      source_.write_data_ahead(context, threshold.numbers_ahead ? threshold.bytes : PacketSource::infinite_lead,
+                               channel.partial, datagram.writer, datagram.pieces);
     } else {
       source_.write_head_data(context, max_fill_size, datagram.writer, datagram.pieces);
     }

@@ -5,6 +5,7 @@
 #include "multilink/packet_source.h"
 #include "multilink/saturation_meter.h"
 #include "multilink/scheduler.h"
+#include "multilink/share_follower.h"
 
 namespace stackbond {
 
@@ -51,9 +52,9 @@ class DataSender {
   void set_parity_accepted(bool is_accepted) { is_parity_accepted_ = is_accepted; }
   // Makes every retained packet pending.
   void start_term(TimePoint now);
+  // They apply under a fair share, unless the channels need a longer queue.
+  void set_backlog_limits(std::optional<BacklogLimits> limits) { backlog_limits_ = limits; }
   // Call it when a channel is opened or changes its policy.
-  // See OwnerLoad.
-  void set_fair_share(bool has_fair_share) { has_fair_share_ = has_fair_share; }
   void invalidate_schedule() { light_route_.reset(); }
   // A handover has paused the link, so a long queue is no sign of congestion for a while.
   void expect_backlog(TimePoint now);
@@ -121,7 +122,6 @@ class DataSender {
   DatagramOutput& output_;
   PacketSource source_;
   bool is_agent_;
-  bool has_fair_share_ = false;
   bool is_parity_accepted_;
   // Ends with each maintenance, and with each change of the channels.
   std::optional<LightRoute> light_route_;
@@ -139,6 +139,7 @@ class DataSender {
   // Until then a long queue is the result of an outage, and no flow gets a congestion signal.
   TimePoint recovery_end_time_ = distant_past;
   QueueLimits queue_limits_;
+  std::optional<BacklogLimits> backlog_limits_;
   TimePoint queue_limits_time_ = distant_past;
   SaturationMeter saturation_;
   // Limits the metered channels to what the others lack for the rate plan, while that plan causes the backlog.

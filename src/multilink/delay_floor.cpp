@@ -44,7 +44,8 @@ bool DelayFloor::update(double rate, bool is_heavy, const DelayFloorLimits& limi
   // A sender that has left slow start early grows slowly, and its window carries more without a hold that does not pay.
   const bool is_growing = rate > 1.25 * std::exchange(previous_rate_, rate);
   if (!is_growing && now < onset_time_ && now > onset_time_ - min_rtt_lifetime + 8 * handshake_delay_) {
-    const Duration useful_delay = std::max(limits.get_needed_delay(0.8 * rate), limits.handshake_delay);
+    const Duration useful_delay =
+        std::max(limits.get_needed_delay(0.8 * std::max(rate, mean_rate_)), limits.handshake_delay);
     duration_ = handshake_delay_ = std::min(handshake_delay_, useful_delay);
   }
   mean_rate_ += (rate - mean_rate_) / 4;

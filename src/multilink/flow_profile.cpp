@@ -15,8 +15,6 @@ constexpr size_t min_full_packet_size = 1260;
 // A sample of the rate covers at least this time and this many packets.
 constexpr Duration min_sample_duration = 120ms;
 constexpr uint8_t min_sample_packet_count = 6;
-// Voice codecs send a packet at least this often.
-constexpr Duration max_voice_interval = 70ms;
 constexpr uint8_t min_call_score = 12;
 constexpr Duration speech_pause = 5s;
 
@@ -61,6 +59,16 @@ void FlowProfile::update_priority(size_t size, ShortDuration gap, float max_rate
   }
   has_priority_ = priority_age_ >= 0us;
   if (priority_age_ > 30s) demotion_count_ = 0;
+}
+
+// A DNS query or answer has at most two packets.
+uint32_t FlowProfile::get_presumed_rate() const {
+  if (steady_score_ > 0 || packet_count_ <= 2 || !has_priority() || demotion_count_ > 0 ||
+      priority_age_ > 3 * min_sample_duration)
+    return 0;
+  if (rate_ > 0) return rate_;
+  return static_cast<uint32_t>(sample_bytes_ /
+                               to_seconds(std::max<Duration>(sample_duration_, max_voice_interval / 2)));
 }
 
 void FlowProfile::handle_backlog() {

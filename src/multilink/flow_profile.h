@@ -7,6 +7,9 @@
 
 namespace stackbond {
 
+// Voice codecs send a packet at least this often.
+inline constexpr Duration max_voice_interval = 70ms;
+
 // Classifies one flow by its behaviour (journal/real_time_flows.md).
 //   transfer   TCP and QUIC, unless they are marked, and any flow that has recently exceeded the rate for real-time
 //              flows, or has changed its rate with its queue.
@@ -31,6 +34,8 @@ class FlowProfile {
   }
   // In bytes per second. It is 0 unless the flow is real-time.
   [[nodiscard]] uint32_t get_real_time_rate() const { return steady_score_ > 0 && has_priority() ? rate_ : 0; }
+  // Returns the rate so far of a candidate that is too young to be steady, or else 0.
+  [[nodiscard]] uint32_t get_presumed_rate() const;
   // Returns whether the flow has been real-time for seconds.
   [[nodiscard]] bool is_established() const { return steady_score_ > max_steady_score / 2; }
   // Returns whether small packets of one size keep a steady interval, as those of voice do.
@@ -48,6 +53,10 @@ class FlowProfile {
   }
   // Returns whether the flow is TCP, or has had a handshake of QUIC.
   [[nodiscard]] bool is_responsive() const { return is_responsive_; }
+  // Returns whether the flow is a transfer of QUIC or inside a VPN, which its next packets would not show.
+  [[nodiscard]] bool is_known_by_handshake() const {
+    return is_responsive_ ? !is_tcp_ && !has_priority() : may_be_tunnel_ && has_full_packet_;
+  }
   [[nodiscard]] bool is_tcp() const { return is_tcp_; }
 
  private:

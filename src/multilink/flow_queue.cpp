@@ -14,7 +14,7 @@ constexpr int32_t quantum = max_packet_size;
 // Bounds the work per packet when there are many flows.
 constexpr size_t max_searched_flow_count = 32;
 constexpr Duration flow_timeout = 1s;
-// Only its handshake identifies QUIC, so such a flow is kept for the usual idle timeout of a connection.
+// Only a handshake identifies QUIC or a VPN, so such a flow is kept for the usual idle timeout of a connection.
 constexpr Duration quic_flow_timeout = 30s;
 constexpr size_t heavy_share_divisor = 16;
 // A held flow resumes with a burst of this length.
@@ -284,6 +284,7 @@ void FlowQueue::reset_preloads() {
 }
 
 void FlowQueue::release_held_flows(TimePoint now) {
+  if (presumed_rate_ > 0 && now >= presumed_end_time_) presumed_rate_ = 0;
   if (now < release_time_) return;
   release_time_ = no_deadline;
   for (size_t count = held_flows_.size(); count > 0; --count) {
@@ -341,8 +342,8 @@ void FlowQueue::run_maintenance(TimePoint now) {
   const Duration quic_timeout = flow_indexes_.size() < 4 * max_searched_flow_count ? quic_flow_timeout : flow_timeout;
   for (auto index = static_cast<FlowIndex>(flows_.size()); index-- > 0;) {
     const Flow& flow = flows_[index];
-    const bool is_quic = flow.profile.is_responsive() && !flow.profile.is_tcp() && !flow.profile.has_priority();
-    if (flow.key != no_flow_key && now - flow.profile.get_last_time() >= (is_quic ? quic_timeout : flow_timeout)) {
+    const Duration timeout = flow.profile.is_known_by_handshake() ? quic_timeout : flow_timeout;
+    if (flow.key != no_flow_key && now - flow.profile.get_last_time() >= timeout) {
       // The batch may have one of its packets.
       distribute_batch();
       if (!flow.is_scheduled) remove_flow(index);
@@ -417,6 +418,7 @@ bool FlowQueue::classify_arrival(Flow& flow, const FlowIdentity& identity, ByteV
   const float max_rate = discipline_ == QueueDiscipline::fair ? flow_limits_.max_real_time_rate : 0;
   profile.add_packet(identity, packet.size(), max_rate, now);
   real_time_rate_ += profile.get_real_time_rate();
+  if (presumed_rate_ > 0 || backlogged_flow_count_ > 0) update_presumed_rate(profile, now);
   is_in_slow_start_ = profile.is_in_slow_start();
   if (profile.is_tunnel_with_call()) tunneled_call_memory_ = 2;
   if (profile.is_established() || profile.has_call() || identity.is_expedited)
@@ -434,6 +436,17 @@ bool FlowQueue::classify_arrival(Flow& flow, const FlowIdentity& identity, ByteV
     return flow_limits_.times_unknown_flows && !profile.has_priority();
   flow.recent_bytes += static_cast<uint32_t>(packet.size());
   return profile.is_responsive() || flow_limits_.times_unknown_flows || flow.delay_floor;
+}
+
+// A call that begins beside a transfer would otherwise wait for the slowest channel until its rate has proved steady.
+void FlowQueue::update_presumed_rate(const FlowProfile& profile, TimePoint now) {
+  const uint32_t rate = profile.get_presumed_rate();
+  if (rate == 0) {
+    if (2 * profile.get_real_time_rate() > presumed_rate_) presumed_rate_ = 0;
+  } else if (presumed_rate_ > 0 || backlogged_flow_count_ > priority_flows_.size()) {
+    presumed_rate_ = std::max(presumed_rate_ - presumed_rate_ / 8, rate);
+    presumed_end_time_ = now + max_voice_interval;
+  }
 }
 
 [[gnu::noinline]] void FlowQueue::start_flow(Flow& flow, const FlowIdentity& identity, ByteView packet, TimePoint now) {

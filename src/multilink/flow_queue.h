@@ -116,7 +116,7 @@ class FlowQueue {
   // Returns whether the latest packet is among the first of a responsive flow.
   [[nodiscard]] bool is_in_slow_start() const { return is_in_slow_start_; }
   // Returns the bytes per second of the real-time flows together.
-  [[nodiscard]] uint64_t get_real_time_rate() const { return real_time_rate_; }
+  [[nodiscard]] uint64_t get_real_time_rate() const { return real_time_rate_ + presumed_rate_; }
   // Returns the longest backlog since the last call of a flow that is neither TCP nor QUIC, without preloaded packets.
   size_t take_unresponsive_backlog() { return std::exchange(unresponsive_backlog_, 0); }
   // Such a tunnel counts until the second maintenance after its latest packet.
@@ -176,6 +176,7 @@ class FlowQueue {
   void remove_flow(FlowIndex index);
   // Returns the value of QueuedPacket::is_timed.
   bool classify_arrival(Flow& flow, const FlowIdentity& identity, ByteView packet, TimePoint now);
+  void update_presumed_rate(const FlowProfile& profile, TimePoint now);
   // The caller fills the result.
   QueuedPacket& append_to_flow(FlowIndex index, size_t size);
   QueuedPacket dequeue_from_flows(const QueueLimits& limits, TimePoint now);
@@ -208,6 +209,8 @@ class FlowQueue {
   // A flow may have a delay floor.
   bool has_delay_floor_ = false;
   uint8_t tunneled_call_memory_ = 0;
+  // FlowProfile::get_presumed_rate() of the latest flow that has begun beside a backlog, until presumed_end_time_.
+  uint32_t presumed_rate_ = 0;
   uint64_t real_time_rate_ = 0;
   FlowLimits flow_limits_;
   TransferRation ration_;
@@ -228,6 +231,7 @@ class FlowQueue {
   RingBuffer<FlowIndex> old_flows_;
   RingBuffer<FlowIndex> held_flows_;
   TimePoint maintenance_time_ = distant_past;
+  TimePoint presumed_end_time_;
   std::unique_ptr<DelayFloorLimits> floor_limits_;
   TransferPredictor predictor_;
   // The queueing delay at which a transfer reaches all channels.

@@ -1,6 +1,7 @@
 #include "multilink/rate_controller.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "multilink/delay_estimator.h"
 
@@ -80,7 +81,9 @@ void RateController::grow_startup_window(size_t delivered_bytes, TimePoint now) 
 
 // Whole intervals would take a thin line over 500 ms to converge, during which its queue overflows.
 void RateController::correct_initial_capacity(Duration arrival_span) {
-  if (is_measured_ || arrival_span < min_correction_span || queue_delay_ <= get_queue_limit() + arrival_span) return;
+  if (is_measured_ || is_over_tcp_ || arrival_span < min_correction_span ||
+      queue_delay_ <= get_queue_limit() + arrival_span)
+    return;
   const double rate = static_cast<double>(interval_->delivered_bytes) / to_seconds(arrival_span);
   if (rate < capacity_ / max_gain) assume_capacity(rate);
 }
@@ -167,7 +170,8 @@ void RateController::plan_drain(Duration delay, TimePoint now) {
             .end_time = now + scale_duration(amount, 1 / (1 - drain_gain)),
             .amount = amount,
             .start_delay = delay,
-            .is_partial = is_partial};
+            .is_partial = is_partial,
+            .ends_acceleration = is_accelerating()};
 }
 
 void RateController::finish_interval(const DeliverySample& sample, TimePoint now) {
@@ -234,7 +238,9 @@ void RateController::update_capacity(const Measurement& measurement) {
     if (is_cruising)
       variation_ += (std::min(std::abs(rate / capacity_ - 1), 0.5) - variation_) / variation_sample_count;
     const double weight = has_long_queue || (is_lossy && has_queue) || !is_cruising ? 0.6 : 0.25;
-    capacity_ += (rate - capacity_) * (is_measured_ ? weight : 1);
+    const double min_rate =
+        is_over_tcp_ ? capacity_ * std::exp2(-to_seconds(arrival_span) / to_seconds(feedback_delay_)) : 0;
+    capacity_ = std::max(capacity_ + (rate - capacity_) * (is_measured_ ? weight : 1), min_rate);
     is_measured_ = true;
   } else if (const double rate = carried_bytes / to_seconds(std::max(arrival_span, send_span)); rate > capacity_) {
     capacity_ += (rate - capacity_) * (is_cruising ? 0.5 : 1);

@@ -50,6 +50,9 @@ class RateController {
   // While this is set, a constant channel rests just below its capacity after each drain, so that it seldom has a
   // queue.
   void set_sparing(bool is_sparing) { is_sparing_ = is_sparing; }
+  // On TCP, a wait for the congestion window looks like a full channel, although that window doubles in each round
+  // trip. The capacity then at most halves in one.
+  void set_over_tcp(bool is_over_tcp) { is_over_tcp_ = is_over_tcp; }
 
   [[nodiscard]] const PolicerDetector& get_policer() const { return policer_; }
   [[nodiscard]] Phase get_phase() const { return phase_; }
@@ -70,6 +73,10 @@ class RateController {
   [[nodiscard]] bool is_variable() const;
   // Returns whether the rate is rising fast enough to need prompt receipts.
   [[nodiscard]] bool is_accelerating() const { return gain_ >= 1.5; }
+  // Returns whether the latest sample is from the queue that ends a fast rise, which can overflow a short buffer.
+  [[nodiscard]] bool has_overshot() const {
+    return phase_ == Phase::draining ? drain_.ends_acceleration : is_accelerating() && queue_delay_ > get_queue_limit();
+  }
   // Returns whether get_capacity() is only a lower bound, because the channel has never been full.
   [[nodiscard]] bool is_starting() const { return phase_ == Phase::starting; }
   // Returns whether get_capacity() is more than the initial guess.
@@ -96,6 +103,7 @@ class RateController {
     bool has_emptied_queue = true;
     // It leaves the standing queue, so it says nothing about the delay without a queue.
     bool is_partial = false;
+    bool ends_acceleration = false;
   };
 
   // What one interval says about the channel.
@@ -160,6 +168,7 @@ class RateController {
   uint8_t capacity_sample_count_ = 1;
   bool is_measured_ = false;
   bool is_sparing_ = false;
+  bool is_over_tcp_ = false;
   Phase phase_ = Phase::starting;
   // In Phase::starting: what has arrived without a queue in the current and in the best round trip.
   TimePoint round_start_time_ = distant_past;

@@ -114,8 +114,8 @@ Duration get_tail_delay(const ChannelSnapshot& channel) {
 }
 
 // A real-time flow waits for every packet with a lower number. So only the channel with the best tail delay carries
-// numbers, with its equals, and with the next ones if the flows need their capacity. A tunnel cannot use late binding,
-// so beside a call in one only the channels that add little do.
+// numbers, with its equals, and with the next ones if the flows or the pending packets need their capacity. A tunnel
+// cannot use late binding, so beside a call in one only the channels that add little do.
 void select_numbered_channels(Schedule& schedule, const QueueSummary& queue, ChannelPolicy primary_policy) {
   boost::container::static_vector<std::pair<Duration, Assignment*>, max_channel_count> candidates;
   for (Assignment& assignment : schedule.assignments) {
@@ -125,8 +125,9 @@ void select_numbered_channels(Schedule& schedule, const QueueSummary& queue, Cha
     if (is_near) candidates.emplace_back(get_tail_delay(assignment.channel) - bonus, &assignment);
   }
   std::ranges::sort(candidates);
+  const double pending_rate = static_cast<double>(queue.pending_bytes) / to_seconds(slow_entry_skew);
   const double needed_capacity = queue.real_time_rate > 0
-                                     ? queue.real_time_rate / real_time_share
+                                     ? std::max(queue.real_time_rate / real_time_share, pending_rate)
                                      : schedule.near_capacity * replacement_ratio / (replacement_ratio + 1);
   double capacity = 0;
   Duration max_delay{};

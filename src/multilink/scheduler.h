@@ -58,6 +58,8 @@ struct ChannelClasses {
 struct QueueSummary {
   // The bytes per second of the real-time flows together.
   double real_time_rate = 0;
+  // The packets that have numbers and wait for a channel, such as repairs.
+  size_t pending_bytes = 0;
   bool has_tunneled_call = false;
   // The next packets include one by which its sender measures the round trip.
   bool needs_steady_delay = false;

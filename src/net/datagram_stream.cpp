@@ -98,6 +98,11 @@ void DatagramStream::flush() {
 
 int DatagramStream::get_timeout_count() const { return read_tcp_info(descriptor_).tcpi_retransmits; }
 
+std::optional<uint32_t> DatagramStream::get_progress_count() const {
+  const tcp_info information = read_tcp_info(descriptor_);
+  return information.tcpi_unacked > 0 ? std::optional(information.tcpi_delivered) : std::nullopt;
+}
+
 // A failed socket is also readable, so read_input() reports it.
 void DatagramStream::write_output() {
   const ssize_t size = std::max<ssize_t>(send(descriptor_.get(), output_.data(), output_.size(), MSG_NOSIGNAL), 0);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "net/event_loop.h"
 #include "wire/channel_transport.h"
@@ -43,6 +44,10 @@ class DatagramStream {
   void flush();
   // Returns the number of retransmission timeouts since the peer last acknowledged new data.
   [[nodiscard]] int get_timeout_count() const;
+  // Returns whether the kernel has accepted data, which it does only after the handshake.
+  [[nodiscard]] bool is_connected() const { return is_open() && written_size_ > 0; }
+  // Returns how many segments the peer has acknowledged so far, in any order, or nothing if it has acknowledged all.
+  [[nodiscard]] std::optional<uint32_t> get_progress_count() const;
 
  private:
   void read_input();

@@ -88,6 +88,12 @@ void assess_server(const Json& server, const std::vector<uint32_t>& served_ids, 
     problems.add_problem(ProblemCode::server_overloaded, name,
                          fmt::format("a worker of {} uses over {}% of its CPU or buffers", name, overload_percent));
   }
+  if (server.value("has_lossy_site", Json()) == true) {
+    problems.add_problem(ProblemCode::lossy_site, name,
+                         name +
+                             " loses over 25% of its datagrams from one site; the cause is its link, its firewall "
+                             "or that site's line");
+  }
 }
 
 void assess_gateway_drops(const GroupObservation& observation, ProblemList& problems) {
@@ -289,7 +295,7 @@ uint64_t count_unreserved_slots(const Json& servers, uint64_t bundle_count) {
 }  // namespace
 
 Severity get_severity(ProblemCode code) {
-  if (code == ProblemCode::maintenance) return Severity::notice;
+  if (code >= ProblemCode::lossy_site) return Severity::notice;
   return code <= ProblemCode::bundles_orphaned ? Severity::critical : Severity::warning;
 }
 

@@ -12,9 +12,10 @@ STACKBOND_NAMED_ENUM(ProblemCode, ledger_unavailable, no_server, no_site_connect
                      gateway_full, bundles_orphaned, sites_offline, carrier_outage, process_down, process_not_ready,
                      shard_unreachable, shard_unprotected, ledger_member_down, bgp_session, core_path,
                      pool_without_gateway, no_free_address, no_room, no_failover_capacity, server_overloaded,
-                     gateway_overloaded, flood, radius, maintenance);
+                     gateway_overloaded, flood, radius, lossy_site, maintenance);
 
-// With a critical problem, subscribers are without service. A notice is the result of an operator's command.
+// With a critical problem, subscribers are without service. A notice is the result of an operator's command,
+// or may be no fault of the group.
 STACKBOND_NAMED_ENUM(Severity, critical, warning, notice);
 
 Severity get_severity(ProblemCode code);

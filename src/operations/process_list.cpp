@@ -50,6 +50,7 @@ Json describe_server(ServerId id, const ledger::MemberRecord& member, const Opti
                                    {"max_new_bundles", status.max_new_bundles()},
                                    {"utilization_percent", 100 * status.utilization()},
                                    {"is_overloaded", status.is_overloaded()},
+                                   {"has_lossy_site", status.has_lossy_site()},
                                    {"channels", status.channel_count()},
                                    {"max_channels", status.max_channels()},
                                    {"has_quorum", status.has_quorum()},

@@ -19,6 +19,15 @@ bool has_overlap(const Pool& pool, const PrefixRange& range) {
 
 std::string describe_holder(const KeyValue& entry) { return "the subscriber with id " + entry.value; }
 
+std::map<GatewayId, ledger::GatewayRecord> parse_gateways(const std::vector<KeyValue>& entries) {
+  std::map<GatewayId, ledger::GatewayRecord> gateways;
+  for (const KeyValue& entry : entries) {
+    if (const auto id = entry.key.starts_with(gateway_prefix) ? parse_key_id(entry.key) : std::nullopt)
+      gateways[static_cast<GatewayId>(*id)] = parse_ledger_record<ledger::GatewayRecord>(entry);
+  }
+  return gateways;
+}
+
 // Returns the text with which every address of the same /24 begins.
 std::string format_network(uint32_t ipv4_address) {
   const std::string text = IpAddress::from_ipv4(ipv4_address).to_string();
@@ -27,13 +36,24 @@ std::string format_network(uint32_t ipv4_address) {
 
 }  // namespace
 
-AddressAllocator::AddressAllocator(LedgerClient& client)
+AddressAllocator::AddressAllocator(LedgerClient& client) : AddressAllocator(client, read_inputs(client)) {}
+
+AddressAllocator::Inputs AddressAllocator::read_inputs(LedgerClient& client) {
+  // The revision of pool_removal_key must precede the pools.
+  const std::vector<KeyValue> entries =
+      client.read_keys({std::string(pool_removal_key), std::string(allocation_cursors_key)});
+  return {
+      entries[0].revision, entries[1],
+      client.read_prefixes("", {std::string(member_prefix), std::string(gateway_prefix), std::string(pool_prefix)})};
+}
+
+AddressAllocator::AddressAllocator(LedgerClient& client, const Inputs& inputs)
     : client_(client),
-      pool_removal_revision_(client.read_keys({std::string(pool_removal_key)}).front().revision),
-      smallest_gateway_(find_smallest_gateway(client.list_gateways())),
-      group_prefixes_(client),
-      pools_(read_pools(client)),
-      stored_cursors_(client.read_keys({std::string(allocation_cursors_key)}).front()) {
+      pool_removal_revision_(inputs.pool_removal_revision),
+      smallest_gateway_(find_smallest_gateway(parse_gateways(inputs.entries))),
+      group_prefixes_(client, inputs.entries),
+      pools_(parse_pools(inputs.entries)),
+      stored_cursors_(inputs.cursors) {
   const auto cursors = parse_ledger_record<provisioning::AllocationCursors>(stored_cursors_);
   absl::flat_hash_map<uint32_t, const provisioning::BlockCursor*> cursors_by_address;
   for (const provisioning::BlockCursor& cursor : cursors.blocks()) cursors_by_address[cursor.first_address()] = &cursor;
@@ -160,7 +180,8 @@ void AddressAllocator::load_event_times(uint32_t ipv4_address) {
 }
 
 void AddressAllocator::load_network(uint32_t ipv4_address) {
-  if (!has_all_bindings_ && loaded_networks_.insert(ipv4_address >> 8).second)
+  if (!has_all_bindings_ && !unused_addresses_.contains(ipv4_address) &&
+      loaded_networks_.insert(ipv4_address >> 8).second)
     load_addresses({format_network(ipv4_address)});
 }
 
@@ -179,23 +200,23 @@ std::tuple<bool, int64_t, uint32_t, uint32_t> AddressAllocator::rank_block(const
 }
 
 void AddressAllocator::load_next_candidates(size_t count) {
-  if (has_all_bindings_ || count < 2) return;
+  if (has_all_bindings_ || count == 0) return;
   auto blocks = select_blocks("");
   std::ranges::stable_sort(blocks, {}, [this](const Block& block) { return rank_block(block); });
-  std::vector<std::string> networks;
-  std::vector<std::string> event_prefixes;
+  std::vector<std::string> key_prefixes;
   for (size_t index = 0; index < count && !blocks.empty(); ++index) {
     const Block& block = blocks[index % blocks.size()];
     const auto address =
         static_cast<uint32_t>(block.layout.ipv4_prefix.address.to_ipv4() + block.next_offset + index / blocks.size());
-    if (loaded_networks_.insert(address >> 8).second) networks.push_back(format_network(address));
-    event_prefixes.push_back(IpAddress::from_ipv4(address).to_string() + "@");
+    const std::string text = IpAddress::from_ipv4(address).to_string();
+    key_prefixes.insert(key_prefixes.end(),
+                        {make_binding_key(text), fmt::format("{}{}@", binding_history_prefix, text)});
     unused_addresses_.insert(address);
   }
-  load_addresses(networks);
-  const size_t start = binding_history_prefix.size();
-  for (const KeyValue& entry : client_.read_prefixes(binding_history_prefix, std::move(event_prefixes)))
+  for (const KeyValue& entry : client_.read_prefixes("", std::move(key_prefixes))) {
+    const size_t start = entry.key.rfind('/') + 1;
     unused_addresses_.erase(parse_ipv4_address(entry.key.substr(start, entry.key.find('@') - start)));
+  }
 }
 
 std::optional<AddressBinding> AddressAllocator::allocate_after_cursors(const std::string& pool_name) {

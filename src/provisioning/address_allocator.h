@@ -60,6 +60,13 @@ class AddressAllocator {
   [[nodiscard]] std::vector<PoolUsage> list_pool_usages() const;
 
  private:
+  struct Inputs {
+    Revision pool_removal_revision = 0;
+    KeyValue cursors;
+    // The members, the gateways and the pools.
+    std::vector<KeyValue> entries;
+  };
+
   struct Route {
     IpPrefix prefix;
     BundleId id{};
@@ -80,6 +87,8 @@ class AddressAllocator {
     [[nodiscard]] bool is_exhausted() const { return next_offset - first_offset >= capacity; }
   };
 
+  static Inputs read_inputs(LedgerClient& client);
+  AddressAllocator(LedgerClient& client, const Inputs& inputs);
   std::optional<AddressBinding> allocate_after_cursors(const std::string& pool_name);
   // The block with the lowest rank provides the next address.
   [[nodiscard]] std::tuple<bool, int64_t, uint32_t, uint32_t> rank_block(const Block& block);
@@ -124,7 +133,7 @@ class AddressAllocator {
   absl::flat_hash_set<std::string> full_pool_names_;
   // The upper 24 bits of the free addresses that find_release_time() has examined.
   absl::flat_hash_set<uint32_t> examined_networks_;
-  // The addresses that load_next_candidates() has found without a history.
+  // The addresses that load_next_candidates() has found without a binding and a history.
   absl::flat_hash_set<uint32_t> unused_addresses_;
   // By the upper 24 bits of the addresses whose history was read, the time of each address's latest event.
   absl::flat_hash_map<uint32_t, absl::flat_hash_map<uint32_t, int64_t>> event_times_;

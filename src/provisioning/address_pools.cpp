@@ -337,9 +337,12 @@ std::vector<PoolUsage> list_pools(LedgerClient& client) {
   return allocator.list_pool_usages();
 }
 
-std::vector<Pool> read_pools(LedgerClient& client) {
+std::vector<Pool> read_pools(LedgerClient& client) { return parse_pools(client.read_prefix(std::string(pool_prefix))); }
+
+std::vector<Pool> parse_pools(const std::vector<KeyValue>& entries) {
   std::vector<Pool> pools;
-  for (const KeyValue& entry : client.read_prefix(std::string(pool_prefix))) {
+  for (const KeyValue& entry : entries) {
+    if (!entry.key.starts_with(pool_prefix)) continue;
     const auto record = parse_ledger_record<ledger::PoolRecord>(entry);
     if (!record.is_removed()) validate_pool(pools.emplace_back(parse_pool_record(record)));
   }

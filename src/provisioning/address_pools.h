@@ -80,6 +80,8 @@ std::optional<ledger::GatewayRecord> find_smallest_gateway(const std::map<Gatewa
 std::vector<PoolUsage> list_pools(LedgerClient& client);
 // Unlike list_pools(), it reads no binding.
 std::vector<Pool> read_pools(LedgerClient& client);
+// It skips the entries that are no pools.
+std::vector<Pool> parse_pools(const std::vector<KeyValue>& entries);
 // Of a pool that is manual or disabled, only the bound addresses count.
 uint64_t sum_pool_capacities(LedgerClient& client);
 

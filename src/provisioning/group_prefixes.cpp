@@ -14,16 +14,16 @@ namespace {
 constexpr std::array special_prefixes{"0.0.0.0/8",          "127.0.0.0/8", "169.254.0.0/16", "224.0.0.0/4",
                                       "255.255.255.255/32", "::/8",        "fe80::/10",      "ff00::/8"};
 
-std::vector<IpPrefix> list_own_prefixes(LedgerClient& client) {
+std::vector<IpPrefix> list_own_prefixes(const LedgerClient& client, const std::vector<KeyValue>& entries) {
   std::vector<IpPrefix> prefixes = client.group_prefixes;
-  for (const KeyValue& entry : client.read_prefixes("", {std::string(member_prefix), std::string(gateway_prefix)})) {
+  for (const KeyValue& entry : entries) {
     if (entry.key.starts_with(member_prefix)) {
       const auto member = parse_ledger_record<ledger::MemberRecord>(entry);
       add_endpoint_prefix(member.control_address(), prefixes);
       add_endpoint_prefix(member.tunnel_address(), prefixes);
       for (const std::string& endpoint : member.published_addresses()) add_endpoint_prefix(endpoint, prefixes);
-      continue;
     }
+    if (!entry.key.starts_with(gateway_prefix)) continue;
     const auto gateway = parse_ledger_record<ledger::GatewayRecord>(entry);
     add_endpoint_prefix(gateway.trunk_address(), prefixes);
     for (const std::string& text : gateway.group_prefixes()) {
@@ -44,8 +44,9 @@ std::vector<IpPrefix> list_subscriber_prefixes(const SubscriberAddresses& addres
 
 }  // namespace
 
-GroupPrefixes::GroupPrefixes(LedgerClient& client) : subscriber_prefixes_(client.subscriber_prefixes) {
-  for (const IpPrefix& prefix : list_own_prefixes(client)) {
+GroupPrefixes::GroupPrefixes(const LedgerClient& client, const std::vector<KeyValue>& entries)
+    : subscriber_prefixes_(client.subscriber_prefixes) {
+  for (const IpPrefix& prefix : list_own_prefixes(client, entries)) {
     add_prefix(prefix, prefix == make_host_prefix(prefix.address)
                            ? "contains the group's own address " + prefix.address.to_string()
                            : "overlaps the group's own prefix " + prefix.to_string());

@@ -12,8 +12,8 @@ namespace stackbond {
 // route them.
 class GroupPrefixes {
  public:
-  // Combines LedgerClient::group_prefixes with what the servers and the gateways have registered.
-  explicit GroupPrefixes(LedgerClient& client);
+  // Combines LedgerClient::group_prefixes with what the servers and the gateways have registered in `entries`.
+  GroupPrefixes(const LedgerClient& client, const std::vector<KeyValue>& entries);
 
   [[nodiscard]] bool is_usable(const SubscriberAddresses& addresses) const;
   // These throw std::invalid_argument, which names the cause. The first two include the third.

@@ -241,9 +241,14 @@ size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count, co
     if (chunk.outages().empty() || from_log_time(get_end_time(*chunk.outages().rbegin())) < now - outage_retention)
       delete_keys({{entry.key, entry.revision}});
   }
+  const size_t record_count = deletions.size();
+  for (const KeyValue& entry : client.read_prefix(std::string(request_prefix))) {
+    if (to_wall_time(parse_ledger_record<provisioning::RequestRecord>(entry).time()) < now - request_retention)
+      delete_keys({{entry.key, entry.revision}});
+  }
   client.commit_transactions(deletions);
   prune_commit_windows(client, *horizon);
-  return deletions.size() + prune_usage_snapshots(client, *horizon, now);
+  return record_count + prune_usage_snapshots(client, *horizon, now);
 }
 
 WallTime parse_wall_time(const std::string& text, WallTime now) {

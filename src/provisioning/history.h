@@ -58,9 +58,10 @@ void commit_audit_record(LedgerClient& client, const Subscriber& subscriber, con
 provisioning::HistoryRetention read_history_retention(LedgerClient& client);
 
 // Stores `day_count` if it is given. Then deletes the audit records, usage snapshots and intervals that have ended
-// before the retention and the sites' expired outages, and returns their number. That reads the whole history, so
-// without `day_count` it is done once per day. Without `day_count`, it throws std::runtime_error if the date has
-// advanced by more than a week since the previous run and only one host's clock shows that.
+// before the retention and the sites' expired outages, and returns their number. It also deletes the expired keys of
+// API requests. That reads the whole history, so without `day_count` it is done once per day. Without `day_count`, it
+// throws std::runtime_error if the date has advanced by more than a week since the previous run and only one host's
+// clock shows that.
 size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count, const GroupClock& clock = {});
 
 // Parses a time in the form of RFC 3339, an age such as "90m", "12h" or "7d", or "now".

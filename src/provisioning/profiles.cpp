@@ -14,11 +14,28 @@ namespace {
 
 std::string make_profile_key(const std::string& name) { return std::string(profile_prefix) + name; }
 
-KeyValue read_existing_profile(LedgerClient& client, const std::string& name) {
-  validate_profile_name(name);
-  KeyValue entry = client.read_keys({make_profile_key(name)}).front();
+SiteProfile parse_profile_entry(const KeyValue& entry) {
+  const auto record = parse_ledger_record<ledger::ProfileRecord>(entry);
+  return {entry.key.substr(profile_prefix.size()), record.version(), record.text()};
+}
+
+// Returns the profile's entry, and whether `request` may change it.
+std::pair<KeyValue, bool> read_checked_profile(LedgerClient& client, const std::string& name,
+                                               const ProfileRequest& request) {
+  const std::vector<std::string> profile_keys{make_profile_key(name)};
+  KeyValue entry = client.read_keys(profile_keys).front();
+  if (!request.check_state) return {entry, true};
+  const std::optional<uint32_t> content_hash =
+      request.identity ? parse_content_hash(client.read_keys({make_request_key(*request.identity)}).front())
+                       : std::nullopt;
+  // The earlier request may have been applied between the two reads.
+  if (content_hash) entry = client.read_keys(profile_keys).front();
+  const auto profile = entry.revision != 0 ? std::optional(parse_profile_entry(entry)) : std::nullopt;
+  return {entry, request.check_state(profile, content_hash)};
+}
+
+void require_profile(const KeyValue& entry, const std::string& name) {
   if (entry.revision == 0) throw std::runtime_error("no profile is named " + name);
-  return entry;
 }
 
 void check_profile_room(LedgerClient& client, const std::string& name, size_t text_size) {
@@ -80,29 +97,37 @@ std::string validate_profile(const ProfileChange& change) {
   return text;
 }
 
-SiteProfile set_profile(LedgerClient& client, const ProfileChange& change) {
+SiteProfile set_profile(LedgerClient& client, const ProfileChange& change, const ProfileRequest& request) {
   const std::string text = validate_profile(change);
-  check_profile_room(client, change.name, text.size());
-  for (KeyValue entry = client.read_keys({make_profile_key(change.name)}).front();;) {
+  while (true) {
+    const auto [entry, is_accepted] = read_checked_profile(client, change.name, request);
+    if (!is_accepted) return parse_profile_entry(entry);
+    check_profile_room(client, change.name, text.size());
     auto record = parse_ledger_record<ledger::ProfileRecord>(entry);
     const bool is_new_version = entry.revision == 0 || record.text() != text || change.forces_new_version;
-    if (!is_new_version && !record.is_closed()) return {change.name, record.version(), text};
-    record.set_version(record.version() + (is_new_version ? 1 : 0));
-    record.set_text(text);
-    record.clear_is_closed();
-    Transaction transaction = make_replacement(entry, record.SerializeAsString());
-    const std::vector details{"profile=" + change.name, fmt::format("version={}", record.version())};
-    transaction.writes.push_back(make_audit_write(profile_subject, "set profile", details, client.create_stamp()));
-    const TransactionResult result = commit_audited_transactions(client, {transaction}).front();
-    if (result.is_applied) return {change.name, record.version(), text};
-    entry = result.current.front();
+    const ChangeStamp stamp = client.create_stamp();
+    Transaction transaction{{{entry.key, entry.revision}}};
+    if (is_new_version || record.is_closed()) {
+      record.set_version(record.version() + (is_new_version ? 1 : 0));
+      record.set_text(text);
+      record.clear_is_closed();
+      const std::vector details{"profile=" + change.name, fmt::format("version={}", record.version())};
+      transaction.writes = {{entry.key, record.SerializeAsString()},
+                            make_audit_write(profile_subject, "set profile", details, stamp)};
+    }
+    add_request_write(request.identity, stamp.time, transaction);
+    if (transaction.writes.empty() || commit_audited_transactions(client, {transaction}).front().is_applied)
+      return {change.name, record.version(), text};
   }
 }
 
 // Closing the profile fails the assignments that are in flight, so the second search misses none.
-void remove_profile(LedgerClient& client, const std::string& name) {
+void remove_profile(LedgerClient& client, const std::string& name, const ProfileRequest& request) {
+  validate_profile_name(name);
   while (true) {
-    KeyValue entry = read_existing_profile(client, name);
+    auto [entry, is_accepted] = read_checked_profile(client, name, request);
+    if (!is_accepted) return;
+    require_profile(entry, name);
     if (!parse_ledger_record<ledger::ProfileRecord>(entry).is_closed()) {
       if (const std::string use = describe_profile_use(client, name); !use.empty()) throw std::runtime_error(use);
       entry.revision = set_profile_closed(client, entry, true);
@@ -115,8 +140,9 @@ void remove_profile(LedgerClient& client, const std::string& name) {
     Transaction deletion = make_replacement(entry, std::nullopt);
     // Every process keeps the tombstone, so it omits the text.
     deletion.writes.push_back(make_tombstone({entry.key}));
-    deletion.writes.push_back(
-        make_audit_write(profile_subject, "remove profile", {"profile=" + name}, client.create_stamp()));
+    const ChangeStamp stamp = client.create_stamp();
+    deletion.writes.push_back(make_audit_write(profile_subject, "remove profile", {"profile=" + name}, stamp));
+    add_request_write(request.identity, stamp.time, deletion);
     if (commit_audited_transactions(client, {deletion}).front().is_applied) return;
   }
 }
@@ -128,8 +154,10 @@ ProfileTable read_profiles(LedgerClient& client) {
 }
 
 SiteProfile read_profile(LedgerClient& client, const std::string& name) {
-  const auto record = parse_ledger_record<ledger::ProfileRecord>(read_existing_profile(client, name));
-  return {name, record.version(), record.text()};
+  validate_profile_name(name);
+  const KeyValue entry = client.read_keys({make_profile_key(name)}).front();
+  require_profile(entry, name);
+  return parse_profile_entry(entry);
 }
 
 std::optional<Transaction::Condition> ProfileAssigner::make_condition(const ledger::BundleRecord& previous,

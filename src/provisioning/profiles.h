@@ -5,6 +5,7 @@
 
 #include "ledger/profile_table.h"
 #include "provisioning/ledger_client.h"
+#include "provisioning/remote_request.h"
 
 namespace stackbond {
 
@@ -21,6 +22,9 @@ struct ProfileChange {
   bool forces_new_version = false;
 };
 
+// Its state is nothing if no profile has the name.
+using ProfileRequest = RemoteRequest<std::optional<SiteProfile>>;
+
 // Has the rules of a subscriber's name, and refuses "none".
 void validate_profile_name(const std::string& name);
 // Returns an empty name for "none" or an empty text.
@@ -29,10 +33,11 @@ std::string parse_profile_name(const std::string& text);
 // plain line feeds.
 std::string validate_profile(const ProfileChange& change);
 
-// Adds or replaces a profile, and returns it. Repeating a call changes nothing.
-SiteProfile set_profile(LedgerClient& client, const ProfileChange& change);
+// Adds or replaces a profile, and returns it. Repeating a call changes nothing. If `request` is dropped, it returns the
+// stored profile, or else one with the version 0.
+SiteProfile set_profile(LedgerClient& client, const ProfileChange& change, const ProfileRequest& request = {});
 // Fails while a subscriber has the profile.
-void remove_profile(LedgerClient& client, const std::string& name);
+void remove_profile(LedgerClient& client, const std::string& name, const ProfileRequest& request = {});
 
 ProfileTable read_profiles(LedgerClient& client);
 SiteProfile read_profile(LedgerClient& client, const std::string& name);

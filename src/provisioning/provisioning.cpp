@@ -41,10 +41,10 @@ uint32_t parse_identifier(const KeyValue& entry) {
   return id;
 }
 
-std::vector<StoredSubscriber> read_subscribers(LedgerClient& client, const std::vector<std::string>& name_keys) {
+std::vector<StoredSubscriber> read_subscribers(LedgerClient& client, std::span<const KeyValue> name_entries) {
   std::vector<StoredSubscriber> subscribers;
   std::vector<std::string> bundle_keys;
-  for (const KeyValue& entry : client.read_keys(name_keys)) {
+  for (const KeyValue& entry : name_entries) {
     const BundleId id{parse_identifier(entry)};
     subscribers.push_back({.subscriber = {.id = id}, .name_revision = entry.revision});
     if (entry.revision != 0) bundle_keys.push_back(make_bundle_key(id));
@@ -61,7 +61,16 @@ std::vector<StoredSubscriber> read_subscribers(LedgerClient& client, const std::
 
 StoredSubscriber read_subscriber(LedgerClient& client, const std::string& name) {
   validate_subscriber_name(name);
-  return read_subscribers(client, {make_name_key(name)}).front();
+  return read_subscribers(client, client.read_keys({make_name_key(name)})).front();
+}
+
+// `request_entry` has the key of the request's identity, if it has one. Returns false if the request is dropped.
+bool check_request(const RemoteRequest<Subscriber>& request, const Subscriber& stored, const KeyValue& request_entry) {
+  std::optional<uint32_t> content_hash = parse_content_hash(request_entry);
+  for (const ledger::ApiRequest& earlier : stored.record.api_requests()) {
+    if (request.identity && earlier.key_hash() == request.identity->key_hash()) content_hash = earlier.content_hash();
+  }
+  return !request.check_state || request.check_state(stored, content_hash);
 }
 
 // Returns the first of `count` consecutive identifiers. An ambiguous commit skips a range, which is harmless.
@@ -109,6 +118,7 @@ struct Task {
   bool is_dropped = false;
 
   [[nodiscard]] bool is_addition() const { return stored.bundle_revision == 0; }
+  [[nodiscard]] bool has_identity() const { return change->remote_request && change->remote_request->identity; }
   [[nodiscard]] bool needs_identifier() const { return is_addition() && reserved_id == BundleId{}; }
   [[nodiscard]] bool needs_route_lock() const { return std::ranges::any_of(new_bindings, is_routed_prefix); }
   [[nodiscard]] bool changes_record() const {
@@ -141,15 +151,19 @@ void validate_changes(const std::vector<SubscriberChange>& changes) {
 }
 
 void read_stored_states(LedgerClient& client, std::vector<Task>& tasks) {
-  std::vector<std::string> name_keys;
-  name_keys.reserve(tasks.size());
-  for (const Task& task : tasks) name_keys.push_back(make_name_key(task.change->name));
+  std::vector<std::string> keys;
+  for (const Task& task : tasks) {
+    if (task.has_identity()) keys.push_back(make_request_key(*task.change->remote_request->identity));
+  }
+  for (const Task& task : tasks) keys.push_back(make_name_key(task.change->name));
+  const std::vector<KeyValue> entries = client.read_keys(keys);
+  auto request_entry = entries.begin();
   auto task = tasks.begin();
-  for (StoredSubscriber& stored : read_subscribers(client, name_keys)) {
+  for (StoredSubscriber& stored : read_subscribers(client, std::span(entries).last(tasks.size()))) {
     // An earlier attempt was applied, and the subscriber has been removed since. Its identifier stays used.
     if (stored.subscriber.id == task->reserved_id) task->reserved_id = {};
-    const std::optional<RemoteRequest>& request = task->change->remote_request;
-    task->is_dropped = request && request->check_state && !request->check_state(stored.subscriber);
+    if (const auto& request = task->change->remote_request)
+      task->is_dropped = !check_request(*request, stored.subscriber, request->identity ? *request_entry++ : KeyValue());
     StoredSubscriber free_name{.name_revision = stored.name_revision};
     // A repeat of the removal must not remove the name's next subscriber.
     *free_name.subscriber.record.mutable_api_requests() = stored.subscriber.record.api_requests();
@@ -265,6 +279,7 @@ std::optional<Transaction> make_transaction(const Task& task, const Transaction:
   transaction.writes.push_back(make_notice(task.result->id, task.result->record));
   add_history(transaction, *task.result, task.stored.subscriber.record, stamp,
               task.change->remote_request ? task.change->remote_request->actor : "");
+  if (task.has_identity()) add_request_write(task.change->remote_request->identity, stamp.time, transaction);
   if (task.pool_condition) transaction.conditions.push_back(*task.pool_condition);
   if (task.profile_condition) transaction.conditions.push_back(*task.profile_condition);
   if (task.needs_route_lock()) transaction.conditions.push_back(route_lock);
@@ -424,13 +439,15 @@ std::vector<Subscriber> list_subscribers(LedgerClient& client, const SubscriberP
   return subscribers;
 }
 
-Subscriber remove_subscriber(LedgerClient& client, const std::string& name, const RemoteRequest& request) {
+Subscriber remove_subscriber(LedgerClient& client, const std::string& name, const RemoteRequest<Subscriber>& request) {
+  KeyValue request_entry =
+      request.identity ? client.read_keys({make_request_key(*request.identity)}).front() : KeyValue();
   auto [subscriber, name_revision, revision] = read_subscriber(client, name);
   ledger::BundleRecord& record = subscriber.record;
-  while (!request.check_state || request.check_state(subscriber)) {
+  while (check_request(request, subscriber, request_entry)) {
     if (revision == 0) throw std::runtime_error(fmt::format("no subscriber is named {}", name));
     const ledger::BundleRecord previous = record;
-    if (!mark_removed(record)) break;
+    if (!mark_removed(record) && !request.identity) break;
     append_api_request(request, record);
     stamp_changes(previous, record, read_next_stamp(client));
     Transaction transaction;
@@ -438,10 +455,12 @@ Subscriber remove_subscriber(LedgerClient& client, const std::string& name, cons
     transaction.writes.push_back(make_notice(subscriber.id, record));
     const ChangeStamp stamp = client.create_stamp();
     add_history(transaction, subscriber, previous, stamp, request.actor);
+    add_request_write(request.identity, stamp.time, transaction);
     const TransactionResult result = commit_in_window(client, {transaction}, stamp.time).front();
     if (result.is_applied) break;
     record = parse_ledger_record<ledger::BundleRecord>(result.current.front());
     revision = result.current.front().revision;
+    if (request.identity) request_entry = result.current.at(1);
   }
   return subscriber;
 }

@@ -63,7 +63,8 @@ std::vector<Subscriber> list_subscribers(LedgerClient& client, const SubscriberP
 
 // Marks the subscriber as removed and fences its owner. Its bindings enter quarantine. Repeating it changes nothing,
 // and neither does a request that its check_state drops.
-Subscriber remove_subscriber(LedgerClient& client, const std::string& name, const RemoteRequest& request = {});
+Subscriber remove_subscriber(LedgerClient& client, const std::string& name,
+                             const RemoteRequest<Subscriber>& request = {});
 
 // Deletes the member record of an evicted server, which then no longer counts toward the reserve for orphans. A server
 // that is still running registers again.

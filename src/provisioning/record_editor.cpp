@@ -197,7 +197,7 @@ std::vector<std::string> list_held_prefixes(const ledger::BundleRecord& record) 
   return prefixes;
 }
 
-void append_api_request(const RemoteRequest& request, ledger::BundleRecord& record) {
+void append_api_request(const RemoteRequest<Subscriber>& request, ledger::BundleRecord& record) {
   constexpr int max_api_request_count = 8;
   if (request.identity) *record.add_api_requests() = *request.identity;
   if (record.api_requests_size() > max_api_request_count) record.mutable_api_requests()->DeleteSubrange(0, 1);

@@ -44,8 +44,9 @@ class RecordEditor {
 // Returns the routed prefixes, and those that return after a CoA. Each has a binding key.
 std::vector<std::string> list_held_prefixes(const ledger::BundleRecord& record);
 
-// Adds the identity of `request`, if it has one, and drops the oldest beyond a limit.
-void append_api_request(const RemoteRequest& request, ledger::BundleRecord& record);
+// A restore loses the keys of the requests since its backup, and keeps the records that running processes have. So a
+// record repeats the identities of its latest requests.
+void append_api_request(const RemoteRequest<Subscriber>& request, ledger::BundleRecord& record);
 
 // Fences the bundle with a final epoch and moves its bindings into quarantine. Returns false if that has been done.
 bool mark_removed(ledger::BundleRecord& record);

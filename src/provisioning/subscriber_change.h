@@ -2,7 +2,6 @@
 
 // An operator's request for one subscriber, and the text forms of its values. Bad input throws std::invalid_argument.
 
-#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,6 +12,7 @@
 #include "ledger/records.pb.h"
 #include "ledger/store.h"
 #include "provisioning/labels.h"
+#include "provisioning/remote_request.h"
 
 namespace stackbond {
 
@@ -23,17 +23,6 @@ inline constexpr double max_rate_mbps = 100'000;
 struct Subscriber {
   BundleId id{};
   ledger::BundleRecord record;
-};
-
-// What a client of the HTTP API adds to a change or a removal.
-struct RemoteRequest {
-  // Replaces the process's user in the audit log.
-  std::string actor;
-  // Becomes the latest of the record's api_requests.
-  std::optional<ledger::ApiRequest> identity;
-  // Gets the state on which each attempt is conditional: the name's latest subscriber, which may be removed, or else
-  // one with the identifier 0. The result false drops the request.
-  std::function<bool(const Subscriber&)> check_state;
 };
 
 // A field without a value leaves the subscriber's setting as it is.
@@ -73,7 +62,8 @@ struct SubscriberChange {
   std::optional<bool> is_restricted;
   // A subscriber without an address of a pool of this name gets one. It must have `ipv4_address` too.
   std::optional<std::string> pool;
-  std::optional<RemoteRequest> remote_request;
+  // Its state is the name's latest subscriber, which may be removed, or else one with the identifier 0.
+  std::optional<RemoteRequest<Subscriber>> remote_request;
 };
 
 // Accepts 1 to 64 ASCII letters, digits and the characters "-_.:@", beginning with a letter or a digit. `kind` is

@@ -1,6 +1,7 @@
 #include "radius/subscriber_update.h"
 
 #include "ledger/keys.h"
+#include "ledger/stamp.h"
 #include "provisioning/coa_override.h"
 #include "provisioning/radius_records.h"
 
@@ -56,6 +57,22 @@ SubscriberChange plan_lasting_change(SubscriberSnapshot& snapshot, const Subscri
   return change;
 }
 
+// Returns whether the subscriber was added as suspended, and has been so since.
+bool awaits_first_answer(const ledger::BundleRecord& record) {
+  if (!record.is_suspended()) return false;
+  const ledger::Stamp* const suspension = find_stamp(record, Setting::suspension);
+  if (suspension == nullptr || suspension->has_legacy_epoch()) return !record.has_session();
+  const ledger::Stamp* const addition = find_stamp(record, Setting::name);
+  return addition != nullptr && get_rank(*addition) == get_rank(*suspension);
+}
+
+// Its is_suspended says whether RADIUS may end the subscriber's suspension.
+Settings get_previous_answer(const SubscriberSnapshot& snapshot) {
+  Settings answer = snapshot.state.answer();
+  if (!answer.has_is_suspended()) answer.set_is_suspended(awaits_first_answer(snapshot.record));
+  return answer;
+}
+
 // Returns false if the stored answer is the same.
 bool store_answer(SubscriberState& state, const Settings& answer, WallTime now) {
   if (is_equal(answer, state.answer())) return false;
@@ -74,8 +91,7 @@ SubscriberChange make_change(const std::string& name, const Settings& previous, 
                            parse_prefix);
   if (settings.has_down_rate_kbps() || previous.has_down_rate_kbps()) change.down_rate_kbps = settings.down_rate_kbps();
   if (settings.has_up_rate_kbps() || previous.has_up_rate_kbps()) change.up_rate_kbps = settings.up_rate_kbps();
-  if (settings.has_is_suspended() &&
-      (!previous.has_is_suspended() || previous.is_suspended() != settings.is_suspended()))
+  if (settings.has_is_suspended() && previous.is_suspended() != settings.is_suspended())
     change.is_suspended = settings.is_suspended();
   if (settings.is_restricted() != previous.is_restricted()) change.is_restricted = settings.is_restricted();
   if (!settings.pool().empty()) change.pool = settings.pool();
@@ -118,7 +134,7 @@ SubscriberChange plan_suspension(SubscriberSnapshot& snapshot, WallTime now) {
 }
 
 SubscriberChange plan_restriction(SubscriberSnapshot& snapshot, WallTime now) {
-  Settings answer = snapshot.state.answer();
+  Settings answer = get_previous_answer(snapshot);
   SubscriberChange change{.name = snapshot.record.name(), .is_restricted = true};
   if (answer.is_suspended()) answer.set_is_suspended(change.is_suspended.emplace(false));
   answer.set_is_restricted(true);
@@ -128,7 +144,7 @@ SubscriberChange plan_restriction(SubscriberSnapshot& snapshot, WallTime now) {
 SubscriberChange plan_acceptance(SubscriberSnapshot& snapshot, Settings answer, const DefaultRates& default_rates,
                                  bool is_coa_newer, WallTime now) {
   answer.set_is_suspended(false);
-  const Settings previous = snapshot.state.answer();
+  const Settings previous = get_previous_answer(snapshot);
   if (!store_answer(snapshot.state, answer, now)) return plan_expiry(snapshot);
   SubscriberChange change = make_change(snapshot.record.name(), previous, answer);
   if (change.down_rate_kbps && !answer.has_down_rate_kbps()) change.down_rate_kbps = default_rates.down_rate_kbps;
@@ -149,8 +165,8 @@ SubscriberChange plan_partial_acceptance(SubscriberSnapshot& snapshot, const Set
   if (settings.up_rate_kbps() != answer.up_rate_kbps() &&
       is_lower_rate(settings.up_rate_kbps(), reversal.up_rate_kbps.value_or(record.up_rate_kbps())))
     answer.set_up_rate_kbps(change.up_rate_kbps.emplace(settings.up_rate_kbps()));
-  // Without this field, the first answer that is understood resumes the subscriber.
-  if (!answer.has_is_suspended() && !record.is_suspended()) answer.set_is_suspended(false);
+  // Without this field, the first answer that is understood resumes a subscriber that awaits it.
+  if (!answer.has_is_suspended() && !awaits_first_answer(record)) answer.set_is_suspended(false);
   if (!store_answer(snapshot.state, answer, now)) return plan_expiry(snapshot);
   return plan_lasting_change(snapshot, change, /*keeps_coa=*/true);
 }

@@ -56,8 +56,8 @@ void KeyTransfer::transfer_entry(size_t source_index, KeyValue entry) {
     for (auto& [date, snapshot] : snapshots_) {
       if (snapshot.record.file_name() == key.substr(usage_file_prefix.size())) store_snapshot(snapshot, entry.value);
     }
-  } else if (has_any_prefix(key, {binding_history_prefix, audit_prefix, outage_prefix, open_window_prefix,
-                                  closed_window_prefix})) {
+  } else if (has_any_prefix(key, {binding_history_prefix, audit_prefix, outage_prefix, request_prefix,
+                                  open_window_prefix, closed_window_prefix})) {
     write_entry_(std::move(entry));
   } else if (key.starts_with(supervisor::make_admission_key(""))) {
     // A member may have been removed since its admission. Those of the new cluster need none.

@@ -20,8 +20,9 @@ constexpr Duration quota_check_interval = 4s;
 constexpr size_t max_quota_report_count = 64;
 // Keeps the events of one check well below the capacity of the control thread's queue.
 constexpr size_t max_site_report_count = 128;
-// Calls pass the queues at the gateways, so those may be this much longer than the worker's own.
-constexpr int trunk_queue_delay_divisor = 3;
+// Under overload, a bundle without a call waits for its next poll for this part of the datagrams' delay.
+constexpr int poll_interval_divisor = 2;
+constexpr Duration max_poll_interval = 150ms;
 
 template <typename Record>
 constexpr LinkAccess record_access = std::is_same_v<Record, trunk::DownstreamPacket> ? LinkAccess::enqueue
@@ -162,13 +163,20 @@ void BundleTable::update_fair_share(Duration busy_time, Duration datagram_delay,
   overload.add_busy_time(busy_time);
   // A queue that waits for an idle worker has another cause, such as a lossy trunk.
   const bool is_saturated = overload.is_saturated(now);
-  overload.update_share({is_saturated ? queue_delay / trunk_queue_delay_divisor : 0s, datagram_delay}, now);
+  overload.update_share({is_saturated ? queue_delay : 0s, datagram_delay}, now);
+  min_poll_interval_ = is_limiting() ? std::min(datagram_delay / poll_interval_divisor, max_poll_interval) : 0ms;
   trunks_.set_load({overload.get_share().down_packet_rate, is_saturated});
   const uint32_t rate = select_lower_rate(overload.get_share().up_packet_rate, trunks_.get_lowest_up_packet_rate());
   const bool is_cut = rate != 0 && (polled_packet_rate_ == 0 || rate < polled_packet_rate_ / 4);
   polled_packet_rate_ = is_cut || rate == 0 ? rate : std::max(rate, polled_packet_rate_);
   // The idle bundles must tell their sites too.
   for (SlotIndex index = 0; is_cut && index < slots_.size(); ++index) request_poll(index);
+}
+
+TimePoint BundleTable::poll_bundle(Slot& slot, TimePoint now) const {
+  if (now < slot.earliest_poll_time) return slot.earliest_poll_time;
+  if (min_poll_interval_ > 0ms && !slot.bundle->has_call(now)) slot.earliest_poll_time = now + min_poll_interval_;
+  return slot.bundle->poll(now);
 }
 
 void BundleTable::poll_due_bundles(TimePoint now) {
@@ -181,7 +189,7 @@ void BundleTable::poll_due_bundles(TimePoint now) {
       [&](size_t position) {
         Slot& slot = slots_[due_slots_[position]];
         slot.needs_poll = false;
-        if (slot.bundle) deadlines_.set_deadline(due_slots_[position], slot.bundle->poll(now));
+        if (slot.bundle) deadlines_.set_deadline(due_slots_[position], poll_bundle(slot, now));
       });
   due_slots_.erase(due_slots_.begin(), due_slots_.begin() + static_cast<ptrdiff_t>(count));
 }

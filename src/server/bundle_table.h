@@ -62,6 +62,8 @@ class BundleTable {
     std::unique_ptr<OwnedBundle> bundle;
     // The slot is in due_slots_.
     bool needs_poll = false;
+    // See min_poll_interval_.
+    TimePoint earliest_poll_time = distant_past;
   };
 
   // The frequent records of a trunk. They are handled in batches, so that the cache misses of their bundles overlap.
@@ -86,6 +88,8 @@ class BundleTable {
   [[nodiscard]] std::optional<SlotIndex> find_slot(BundleId bundle_id) const;
   void request_poll(SlotIndex index);
   void poll_due_bundles(TimePoint now);
+  // Returns the deadline of the slot's bundle.
+  TimePoint poll_bundle(Slot& slot, TimePoint now) const;
   void check_ingress_servers();
   void report_quota_counts(TimePoint now);
   void report_site_changes(TimePoint now);
@@ -115,6 +119,8 @@ class BundleTable {
   TimePoint receive_time_;
   // The highest upstream share since every bundle was last polled for a lower one, or 0 without a limit.
   uint32_t polled_packet_rate_ = 0;
+  // For a bundle without a call. It grows with the delay of an overloaded worker, and so do the batches.
+  Duration min_poll_interval_{};
   TimePoint ingress_check_time_ = no_deadline;
   TimePoint quota_check_time_ = distant_past;
   TimePoint site_check_time_ = distant_past;

@@ -153,9 +153,12 @@ class ControlPlane::Impl {
   }
 
  private:
+  // A gateway that cannot serve keeps its trunks for seconds, so they count only at a server that is no witness.
   [[nodiscard]] bool reaches_gateway() const {
-    return context_.now - queries_.get_witness().get_heartbeat_time() < timing::silence_timeout ||
-           !health_.get_reachable_shards().empty() || directory_.get_shard_addresses().empty();
+    const ShardWitness& witness = queries_.get_witness();
+    const TimePoint recent_time = context_.now - timing::silence_timeout;
+    return witness.get_usable_gateway_time() > recent_time || directory_.get_shard_addresses().empty() ||
+           (witness.get_heartbeat_time() <= recent_time && !health_.get_reachable_shards().empty());
   }
 
   // The loss of only the ledger or only the shards can affect every server, and established bundles must then keep
@@ -326,7 +329,7 @@ class ControlPlane::Impl {
     update_searched_shards();
     trunks_.handle_status(health_);
     demotion_.handle_measured_loss(health_.has_tunnel_loss());
-    drain_.observe_thread_load(health_.get_worst_load(context_.now));
+    drain_.observe_thread_load(health_.get_worst_load(context_.now), demotion_.has_available_peers());
   }
 
   void handle_event(uint16_t /*worker_index*/, const SiteRequestReceived& event) {
@@ -379,7 +382,6 @@ class ControlPlane::Impl {
     status.set_has_preferred_route(get_route_state() == RouteState::preferred);
     status.set_is_slow(drain_.is_slow());
     status.set_is_demoted(demotion_.is_demoted());
-    status.set_has_ingress_loss(health_.has_ingress_loss());
     status.set_wall_time(to_stored_time(read_wall_clock_()));
     status.set_has_quorum(context_.has_quorum());
     status.set_bundle_count(ownership_.get_bundle_count());

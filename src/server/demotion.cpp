@@ -59,15 +59,19 @@ void Demotion::handle_peer_heartbeat(ServerId sender, const control::HeartbeatRe
 // The channels must not go to a minority of the servers, or to peers that drop what the sites send. Lost bundles can
 // have that cause, and measured loss cannot.
 bool Demotion::must_yield_channels() const {
-  if (!is_demoted()) return false;
-  size_t available_count = 0;
-  bool has_other_ingress = false;
-  for (const auto& [server_id, peer] : peers_) {
-    if (!peer.is_available || context_.now - peer.report_time >= timing::stall_timeout) continue;
-    ++available_count;
-    has_other_ingress = has_other_ingress || peer.has_ingress_traffic;
-  }
-  return (has_other_ingress || is_loss_measured_) && 2 * available_count >= peers_.size();
+  const auto is_ingress = [this](const auto& entry) {
+    return is_available(entry.second) && entry.second.has_ingress_traffic;
+  };
+  return is_demoted() && (is_loss_measured_ || std::ranges::any_of(peers_, is_ingress)) && has_available_peers();
+}
+
+bool Demotion::has_available_peers() const {
+  return 2 * std::ranges::count_if(peers_, [this](const auto& entry) { return is_available(entry.second); }) >=
+         std::ssize(peers_);
+}
+
+bool Demotion::is_available(const Peer& peer) const {
+  return peer.is_available && context_.now - peer.report_time < timing::stall_timeout;
 }
 
 }  // namespace stackbond

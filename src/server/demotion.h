@@ -29,6 +29,8 @@ class Demotion {
 
   [[nodiscard]] bool is_demoted() const { return context_.now < end_time_; }
   [[nodiscard]] bool must_yield_channels() const;
+  // Returns whether at least half of the monitored members answer, and neither drain nor are demoted.
+  [[nodiscard]] bool has_available_peers() const;
 
  private:
   struct Peer {
@@ -38,6 +40,7 @@ class Demotion {
   };
 
   void start_hold_down();
+  [[nodiscard]] bool is_available(const Peer& peer) const;
 
   ControlContext& context_;
   // A loss has been measured in the present demotion.

@@ -26,8 +26,9 @@ void DrainController::start_shutdown(Duration timeout) {
   deadline_ = std::min(deadline_, context_.now + timeout);
 }
 
-void DrainController::observe_thread_load(const ThreadLoad& load) {
-  const auto list_available_ids = [this] {
+void DrainController::observe_thread_load(const ThreadLoad& load, bool has_available_peers) {
+  const auto list_available_ids = [&] {
+    if (!has_available_peers) return std::set<uint32_t>{to_underlying(context_.self_id)};
     std::set<uint32_t> ids;
     for (const ServerId id : directory_.get_active_ids()) {
       if (!directory_.is_drained(id)) ids.insert(to_underlying(id));

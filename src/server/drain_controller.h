@@ -24,8 +24,9 @@ class DrainController {
 
   // Stops waiting for bundles and channels after `timeout`. A later call can only shorten the wait.
   void start_shutdown(Duration timeout);
-  // See SlowHostGuard::update().
-  void observe_thread_load(const ThreadLoad& load);
+  // See SlowHostGuard::update(). Without `has_available_peers` a slow server does not drain, because stalls only delay
+  // the packets that a demoted peer would lose.
+  void observe_thread_load(const ThreadLoad& load, bool has_available_peers);
   TimePoint poll(const Load& load);
 
   [[nodiscard]] bool is_shutting_down() const { return state_ != State::running; }

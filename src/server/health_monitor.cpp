@@ -130,6 +130,8 @@ uint64_t HealthMonitor::get_ingress_datagram_count() const {
 void HealthMonitor::fill_status(management::ServerStatus& status) const {
   status.set_max_buffer_bytes(options_.max_buffer_bytes);
   status.set_has_tunnel_loss(has_tunnel_loss());
+  status.set_has_ingress_loss(loss_.has_ingress_loss());
+  status.set_has_lossy_site(loss_.has_lossy_site());
   status.set_max_channels(options_.max_channels);
   status.set_channel_count(static_cast<uint32_t>(get_channel_count()));
   for (const WorkerState& worker : workers_) {

@@ -39,7 +39,6 @@ class HealthMonitor {
   [[nodiscard]] bool has_tunnel_loss() const {
     return workers_.front().status.has_tunnel_loss || loss_.has_tunnel_loss();
   }
-  [[nodiscard]] bool has_ingress_loss() const { return loss_.has_ingress_loss(); }
   // Returns the highest late share of any worker, and whether this server or a peer is overloaded.
   [[nodiscard]] ThreadLoad get_worst_load(TimePoint now) const;
   // Returns when a worker last reported a new datagram from a site.

@@ -21,11 +21,15 @@ void LossAttribution::update(const ArrivalLoss& own, TimePoint now) {
   // One site shows that a known fault lasts.
   const uint32_t min_count = has_ingress_loss_ ? 1 : min_lossy_bundle_count;
   if (4 * own.sites.lossless_count > own.sites.measured_count || 16 * others.lossy_count > others.measured_count) {
-    ingress_loss_time_ = distant_past;
-  } else if (own.sites.lossy_count >= min_count && 2 * own.sites.lossy_count > own.sites.measured_count &&
-             is_nearly_lossless(others)) {
-    ingress_loss_time_ = now;
+    site_loss_time_ = ingress_loss_time_ = distant_past;
+  } else if (own.sites.lossy_count > 0) {
+    if (others.measured_count == 0 || is_nearly_lossless(others)) site_loss_time_ = now;
+    if (own.sites.lossy_count >= min_count && 2 * own.sites.lossy_count > own.sites.measured_count &&
+        is_nearly_lossless(others)) {
+      ingress_loss_time_ = now;
+    }
   }
+  has_lossy_site_ = now < site_loss_time_ + ingress_loss_lifetime;
   has_ingress_loss_ = now < ingress_loss_time_ + ingress_loss_lifetime;
   if (peers_.size() != 1) output_loss_time_ = no_deadline;
   has_tunnel_loss_ =

@@ -25,6 +25,8 @@ class LossAttribution {
   // Most sites lose datagrams to this server's published port, and few to those of its peers. Subscribers can
   // forge that, so it is only reported.
   [[nodiscard]] bool has_ingress_loss() const { return has_ingress_loss_; }
+  // Like has_ingress_loss(), but one site suffices. The cause may then be that site's own line.
+  [[nodiscard]] bool has_lossy_site() const { return has_lossy_site_; }
   // The tunnel of a group of two loses datagrams, and the sites' datagrams point to this server.
   [[nodiscard]] bool has_tunnel_loss() const { return has_tunnel_loss_; }
 
@@ -41,7 +43,9 @@ class LossAttribution {
   // Since when only this server's output can explain the peer's loss.
   TimePoint output_loss_time_ = no_deadline;
   TimePoint ingress_loss_time_ = distant_past;
+  TimePoint site_loss_time_ = distant_past;
   bool has_ingress_loss_ = false;
+  bool has_lossy_site_ = false;
   bool has_tunnel_loss_ = false;
 };
 

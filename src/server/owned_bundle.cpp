@@ -301,6 +301,9 @@ void OwnedBundle::set_channel_path(ChannelIndex index, const ChannelPath& channe
   const bool was_relayed = is_relayed(index);
   if (!channels_[index] || channels_[index]->path.local.port != channel.path.local.port)
     link_->set_channel_transport(index, get_transport(channel.path), now);
+  if (get_transport(channel.path) == ChannelTransport::tcp && channels_[index] &&
+      channels_[index]->path.remote != channel.path.remote)
+    link_->resume_channel(index, now);
   channels_[index] = channel;
   if (!was_relayed && !channel.is_relayed) return;
   link_->limit_datagram_size(
@@ -330,7 +333,8 @@ void OwnedBundle::poll_upstream_throttle(TimePoint now) {
   const bool is_late =
       environment_.overload.is_limiting() || environment_.lateness.is_late(now) || lateness_.is_late(now);
   const uint32_t kbps = upstream_throttle_.get_kbps();
-  const OwnerLoad load{is_late, kbps != 0 && kbps == select_lower_rate(rate_plan_.up_kbps, kbps)};
+  const bool has_share = kbps != 0 && kbps == select_lower_rate(rate_plan_.up_kbps, kbps);
+  const OwnerLoad load{is_late, has_share ? upstream_throttle_.get_packet_rate() : 0};
   if (std::exchange(load_, load) != load) link_->announce_load(load, now);
   if (upstream_throttle_.take_call_notice(now)) send_call_notices(now);
 }
@@ -476,7 +480,7 @@ void OwnedBundle::deliver_packet(SequenceNumber sequence, ByteView packet) {
   environment_.overload.count_upstream_packet(get_id(), packet.size());
   upstream_throttle_.count_packet(packet, link_time_);
   if (is_blocked(packet, /*is_upstream=*/true)) [[unlikely]]
-    return skip_packets({sequence, sequence + 1}, LossReason::ignored);
+    return skip_packets({sequence, sequence + 1}, LossReason::source_address);
   if (!upstream_policer_.try_admit_packet(sequence, packet.size(), link_time_))
     return skip_packets({sequence, sequence + 1}, LossReason::rate_plan);
   record_forwarded(sequence + 1);

@@ -95,6 +95,7 @@ class OwnedBundle final : private LinkListener {
   [[nodiscard]] bool refuses_datagrams(TimePoint now) const {
     return trunk_.is_congested() || upstream_throttle_.is_exceeded(now);
   }
+  [[nodiscard]] bool has_call(TimePoint now) const { return upstream_throttle_.has_call(now); }
   // These two require has_term(header).
   std::optional<DropReason> handle_datagram(ServerId ingress_id, const ChannelHeader& header,
                                             const TunnelRecord& record, TimePoint now);

@@ -53,7 +53,8 @@ bool ShardWitness::handle_message(StreamId stream_id, SecureStream& stream, Byte
 
 void ShardWitness::handle_heartbeat(StreamId stream_id, SecureStream& stream, const witness::Heartbeat& heartbeat,
                                     TimePoint now) {
-  if (!heartbeat.is_unusable) heartbeat_time_ = now;
+  heartbeat_time_ = now;
+  if (!heartbeat.is_unusable) usable_gateway_time_ = now;
   stream.send_message(witness::Records::encode_message(grant_leases(heartbeat, now)));
   for (auto& [shard_id, shard] : shards_) {
     std::erase_if(shard.counts_by_source, [&](const auto& entry) {

@@ -17,8 +17,9 @@ class ShardWitness {
   void apply_shard_records(const WatchUpdate& update, TimePoint now);
   // `cluster_id` is that of the watched store. Returns false if `message` is malformed.
   bool handle_message(StreamId stream_id, SecureStream& stream, ByteView message, uint64_t cluster_id, TimePoint now);
-  // Returns when a gateway that could serve last sent one.
+  // Return when any gateway last sent one, and when one did that could serve.
   [[nodiscard]] TimePoint get_heartbeat_time() const { return heartbeat_time_; }
+  [[nodiscard]] TimePoint get_usable_gateway_time() const { return usable_gateway_time_; }
 
  private:
   struct KeptAccount {
@@ -60,6 +61,7 @@ class ShardWitness {
 
   std::map<ShardId, Shard> shards_;
   TimePoint heartbeat_time_ = distant_past;
+  TimePoint usable_gateway_time_ = distant_past;
 };
 
 }  // namespace stackbond

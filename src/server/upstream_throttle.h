@@ -5,7 +5,7 @@
 
 #include "base/overload_controller.h"
 #include "multilink/rate_limiter.h"
-#include "server/call_detector.h"
+#include "multilink/share_follower.h"
 #include "wire/trunk.h"
 
 namespace stackbond {
@@ -30,15 +30,16 @@ class UpstreamThrottle {
   bool update_limit(uint32_t packet_rate, uint64_t sent_count, TimePoint now) {
     if (packet_rate == 0) return std::exchange(kbps_, 0) != 0;
     measure_downstream_rate(sent_count, now);
-    const bool is_near_limit = packet_count_ >= min_packet_count && measure_kbps(now) >= kbps_ / 2.0;
+    const bool is_near_limit = packet_count_ >= min_packet_count && measure_kbps(now) >= kbps_ * min_share_fraction / 2;
     const auto kbps = static_cast<uint32_t>(
         std::clamp<double>((packet_rate * mean_size_ + down_packet_rate_ * acknowledgement_size) / 125.0,
-                           call_detector_.has_call(now) ? min_call_kbps : min_kbps, INT32_MAX));
+                           call_detector_.has_call(now) ? min_call_share_kbps : min_share_kbps, INT32_MAX));
     const bool is_cut = kbps_ == 0 || kbps < kbps_ / 2;
     const bool is_different = std::max(kbps, kbps_) - std::min(kbps, kbps_) > (is_near_limit ? kbps_ / 8 : kbps_);
     if (!is_cut && (!is_different || now < change_time_ + min_change_interval)) return false;
     if (is_cut) enforcement_time_ = now + enforcement_delay;
     kbps_ = kbps;
+    packet_rate_ = static_cast<uint32_t>(std::min(kbps * 125.0 / mean_size_, double{INT32_MAX}));
     policer_.set_rate(kbps + kbps / 8);
     change_time_ = now;
     return true;
@@ -46,9 +47,12 @@ class UpstreamThrottle {
 
   // 0 means no limit.
   [[nodiscard]] uint32_t get_kbps() const { return kbps_; }
+  // Returns the packets per second that a limit is meant for.
+  [[nodiscard]] uint32_t get_packet_rate() const { return packet_rate_; }
   // Returns whether the site has ignored its limit. The owner then drops its datagrams, which it must repair.
   [[nodiscard]] bool is_exceeded(TimePoint now) const { return kbps_ != 0 && now < policer_.get_release_time(); }
 
+  [[nodiscard]] bool has_call(TimePoint now) const { return call_detector_.has_call(now); }
   // Returns true once per trunk::call_notice_interval while the site has a call and follows its limit.
   bool take_call_notice(TimePoint now) {
     if (!call_detector_.has_call(now)) return false;
@@ -76,10 +80,6 @@ class UpstreamThrottle {
   static constexpr float acknowledgement_size = 32;
   static constexpr uint32_t min_packet_count = 6;
   static constexpr float max_size_count = 64;
-  // A large packet takes under 400 ms at this rate.
-  static constexpr double min_kbps = 32;
-  // A call gets two thirds of it. At an agent of release 0.3.0, it waits for as long as the previous packet takes.
-  static constexpr double min_call_kbps = 192;
   static constexpr Duration min_change_interval = 100ms;
   // What a site has sent before a cut arrives within this time, and a repair releases no more than this much at once.
   static constexpr Duration enforcement_delay = 2s;
@@ -89,9 +89,10 @@ class UpstreamThrottle {
   // Since `update_time_`.
   uint32_t packet_count_ = 0;
   uint32_t kbps_ = 0;
-  // The moving average of the latest `size_count_` packets.
+  uint32_t packet_rate_ = 0;
+  // The moving average of the latest `size_count_` packets. The first few alone would be chance.
   float mean_size_ = 500;
-  float size_count_ = 0;
+  float size_count_ = 16;
   CallDetector call_detector_;
   TimePoint notice_time_ = distant_past;
   // As of `down_sample_time_`.

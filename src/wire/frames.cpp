@@ -202,7 +202,9 @@ AttachmentFrame read_attachment(ByteReader& reader) {
     frame.agent_version = reader.read_bytes(read_varint(reader, max_agent_version_size));
   if (marker == owner_load_marker) {
     const auto bits = reader.read<uint8_t>();
-    frame.owner_load = {(bits & late_bit) != 0, (bits & fair_share_bit) != 0};
+    frame.owner_load.is_late = (bits & late_bit) != 0;
+    if ((bits & fair_share_bit) != 0)
+      frame.owner_load.share_packet_rate = static_cast<uint32_t>(read_varint(reader, UINT32_MAX));
   }
   return frame;
 }
@@ -400,7 +402,9 @@ void write_frame(const AttachmentFrame& frame, ByteWriter& writer) {
   }
   if (const OwnerLoad load = frame.owner_load; load != OwnerLoad()) {
     writer.write(owner_load_marker);
-    writer.write(static_cast<uint8_t>((load.is_late ? late_bit : 0) | (load.has_fair_share ? fair_share_bit : 0)));
+    writer.write(
+        static_cast<uint8_t>((load.is_late ? late_bit : 0) | (load.share_packet_rate != 0 ? fair_share_bit : 0)));
+    if (load.share_packet_rate != 0) write_varint(load.share_packet_rate, writer);
   }
   if (frame.agent_version.empty()) return;
   writer.write(agent_version_marker);

@@ -166,8 +166,8 @@ struct UsageFrame {
 struct OwnerLoad {
   // Datagrams wait at the servers, so the timeouts of both ends must be longer.
   bool is_late = false;
-  // The upstream rate limit is a fair share. The agent keeps only a short backlog, which ends soon after the overload.
-  bool has_fair_share = false;
+  // If the upstream rate limit is a fair share, the packets per second that it is meant for. Otherwise 0.
+  uint32_t share_packet_rate = 0;
 
   friend bool operator==(const OwnerLoad&, const OwnerLoad&) = default;
 };

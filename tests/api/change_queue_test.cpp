@@ -28,7 +28,7 @@ TEST_F(ApiLedgerTest, AConflictFailsOnlyItsOwnRequestOfABatch) {
   for (int index = 0; index < 40; ++index) {
     SubscriberChange change{.name = "site-" + std::to_string(index % 4 == 1 ? 1 : index),
                             .may_lack_key = true,
-                            .remote_request = {{"token:test", {}, [](const Subscriber&) { return true; }}}};
+                            .remote_request = {{"token:test", {}, [](const Subscriber&, auto) { return true; }}}};
     if (index % 4 == 0) change.ipv4_address = parse_ipv4_address("10.0.0.200");
     results.push_back(std::async(std::launch::async, [&queue, change] { return queue.commit_change(change); }));
   }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the promises from outside while real processes fail. Run it by hand, as root; CI does not run it.
+"""Checks the promises from outside while real processes fail. Run it as root; `make test-long` does.
 
 It shares no code with lab/checker or lab/workload. journal/promise_audit.md has the method.
 The exit status is 1 if a case has a violation.
@@ -83,6 +83,8 @@ def main() -> int:
     parser.add_argument("cases", nargs="*", help="names from audit_cases.py; the default is all")
     parser.add_argument("--program-directory", type=Path, default=Path("build/release/bin"))
     parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--part", type=int, nargs=2, default=(0, 1), metavar=("INDEX", "COUNT"),
+                        help="runs every COUNT-th case, starting at INDEX")
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--load", type=float, default=1, help="multiplies the packet rates")
     parser.add_argument("--gateway-count", type=int, default=2)
@@ -99,7 +101,9 @@ def main() -> int:
     try:
         time.sleep(2)
         bundles = lab.read_bundles()
-        for index, name in enumerate(arguments.cases or build_cases(lab, bundles["site-0"], generator)):
+        names = arguments.cases or list(build_cases(lab, bundles["site-0"], generator))
+        part_index, part_count = arguments.part
+        for index, name in enumerate(names[part_index::part_count]):
             target = arguments.target or generator.choice(sorted(bundles))
             record = record_case(lab, name, target, bundles, arguments.load, generator)
             (arguments.output_directory / f"{index:02}-{name}.json").write_text(json.dumps(record))

@@ -79,6 +79,21 @@ TEST_F(GatewayCheck, ExcusesAtACrashedStandbyOnlyWhatArrivedAfterTheCrash) {
   EXPECT_EQ(check_events({.lost_count = 1}), one_uncounted);
 }
 
+TEST_F(GatewayCheck, ExcusesTheLast600MillisecondsAtACrashedStandbyOnlyIfMostServersFailToo) {
+  list_outage(7s);
+  record_event(PacketRouted{1, GatewayId{2}, /*has_arrived=*/1});
+  const std::vector<Event> earlier_events = events_;
+  const auto check_crash = [&](Duration time, bool has_service_outage) {
+    events_ = earlier_events;
+    events_.push_back({time, 0, GatewayFaulted{11s, GatewayId{2}, /*is_crash=*/1}});
+    if (has_service_outage) events_.push_back({time, 0, ServiceOutage{11s, OutageKind::gateway}});
+    return check_events({.lost_count = 2});
+  };
+  EXPECT_EQ(check_crash(10700ms, true), Violations{});
+  EXPECT_EQ(check_crash(10900ms, true), one_uncounted);
+  EXPECT_EQ(check_crash(10700ms, false), one_uncounted);
+}
+
 TEST_F(GatewayCheck, RequiresCountersUnlessTheHolderIsFaultedAtTheEnd) {
   has_counters_ = false;
   fail_gateway();
@@ -182,6 +197,14 @@ TEST_F(GatewayCheck, ExcusesAPacketWithoutARouteOnlyInAListedOutage) {
   EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
   list_outage();
   EXPECT_EQ(check_events({.lost_count = 2}), Violations{});
+}
+
+TEST_F(GatewayCheck, ExcusesAnUnlistedLackOfARouteOnlyBelow50Milliseconds) {
+  record_event(PacketRouted{1, GatewayId{}});
+  events_.push_back({10180ms, 0, CoreLinkFailed{10220ms}});
+  EXPECT_EQ(check_events({.lost_count = 2}), Violations{});
+  events_.back() = {10180ms, 0, CoreLinkFailed{10230ms}};
+  EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
 }
 
 TEST_F(GatewayCheck, AllowsAnEarlySkipOnlyOfAPacketInFlightAtTheFault) {

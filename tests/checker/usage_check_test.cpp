@@ -44,6 +44,13 @@ TEST_F(UsageCheckTest, AllowsUnbilledBytesOnlyIfBothTheOwnerAndTheSiteMayHaveLos
   EXPECT_FALSE(is_excused({shard, power_loss, owner_crash, {7s, 0, GatewayUnleased{9s, GatewayId{1}}}}));
   EXPECT_FALSE(is_excused({shard, power_loss, holder_fault, {8s, 0, ServerImpaired{9s, ServerId{1}}}}));
   EXPECT_FALSE(is_excused({shard, power_loss, holder_fault, {8s, 0, ServerImpaired{9s, ServerId{2}, /*is_crash=*/1}}}));
+  const Event short_crash{8s, 0, ServerImpaired{8003ms, ServerId{1}, /*is_crash=*/1}};
+  const auto fail_holder = [](Duration time, uint8_t is_crash) {
+    return Event{time, 0, GatewayFaulted{9s, GatewayId{1}, is_crash}};
+  };
+  EXPECT_TRUE(is_excused({shard, power_loss, short_crash, fail_holder(8500ms, /*is_crash=*/1)}));
+  EXPECT_FALSE(is_excused({shard, power_loss, short_crash, fail_holder(8700ms, /*is_crash=*/1)}));
+  EXPECT_FALSE(is_excused({shard, power_loss, short_crash, fail_holder(8500ms, /*is_crash=*/0)}));
   // The site has had the time to tell the next owner.
   EXPECT_FALSE(is_excused(
       {shard, owner_crash, holder_fault, {9s, 0, TermStarted{{Epoch{2}, 0}, ServerId{2}}}, {13s, 0, PowerLost{}}}));

@@ -68,6 +68,7 @@ class ReleaseTest(unittest.TestCase):
         self.check_group()
         if self.has_history:
             self.check_accounting_stops()
+        self.check_management(profile_state="applied")
         self.network.run_on_hosts(CORE_NAMES, "test ! -e /var/lib/stackbond-ledger/replaced-*")
         self.add_plan_keys()
         self.group.core.run_script("""
@@ -90,6 +91,27 @@ class ReleaseTest(unittest.TestCase):
         if self.has_history:
             self.check_radius()
             self.check_tokens()
+
+    def check_management(self, profile_state: str) -> None:
+        """Expects that a stored pool and a stored subscriber take the settings that their release lacked."""
+        farm = self.group.hosts[SITE_NAMES[0]]
+        stored_row = self.group.run_ctl("subscriber list")["subscribers"][0]
+        self.group.core.run_script(f"""
+            printf '[[channels]]\\ninterface = "wan0"\\nkind = "dsl"\\n' > dsl.toml
+            stackbondctl profile set dsl dsl.toml
+            stackbondctl pool set {self.expected["reports"]["pools"][0]["ipv4_prefix"]} --name homes
+            stackbondctl subscriber set farm --profile dsl --label region=north --pool homes
+            stackbondctl subscriber restrict farm""")
+        ping = f"ping -c 1 -W 0.5 -I stackbond0 {INTERNET_ADDRESS}"
+        wait_until("farm is restricted", lambda: farm.try_script(ping).returncode != 0)
+        self.group.run_ctl("subscriber unrestrict farm")
+        wait_until("farm has service", lambda: farm.try_script(ping).returncode == 0)
+        wait_until(f"the profile is {profile_state}",
+                   lambda: self.group.run_ctl("profile status dsl")["profiles"][0][profile_state] == 1)
+        sites = self.group.run_ctl("show sites --state online --label region=north")["sites"]
+        self.assertEqual([site["name"] for site in sites], ["farm"])
+        self.assertEqual(self.group.run_ctl("subscriber list")["subscribers"][0],
+                         stored_row | {"profile": "dsl", "labels": {"region": "north"}})
 
     def check_agent_state_files(self) -> None:
         """Expects the policy, the LAN's prefix and the suspension at sites that cannot reach the group."""

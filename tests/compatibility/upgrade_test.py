@@ -106,6 +106,7 @@ class UpgradeTest(ReleaseTest):
         for address in subscribers[1]["address"], "203.0.113.17":
             farm.run_script(f"ping -c 1 -i 0.2 -w 30 {address}")
         self.assertNotEqual(farm.try_script("ping -c 1 -W 1 10.0.0.3").returncode, 0)
+        self.check_management(profile_state="unsupported")
 
     def test_upgrade_without_ipv6_prefix(self) -> None:
         # The release's BGP sessions then start without an IPv6 next hop at both ends.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 
 #include "agent/daemon/tcp_dialer.h"
 #include "agent/daemon/uplink.h"
@@ -194,6 +195,37 @@ TEST_F(TcpChannelTest, DialerUsesMinSegmentsAfterAnOldConnectionStallsButNotAfte
     dialer.request_new_connection(stall_time);
     EXPECT_TRUE(dialer.poll(stall_time));
     EXPECT_EQ(has_min_segments, is_stalled);
+  }
+}
+
+TEST_F(TcpChannelTest, DialerReplacesAStalledConnectionOnlyIfNothingIsAcknowledged) {
+  const PingDatagram ping = make_ping(BundleId{1}, 7);
+  for (const bool is_unacknowledged : {true, false}) {
+    std::vector<int> descriptors;
+    const auto connect_to_server = [&](bool uses_min_segments) {
+      EXPECT_FALSE(uses_min_segments);
+      FileDescriptor descriptor = connect_socket();
+      descriptors.push_back(descriptor.get());
+      return descriptor;
+    };
+    TcpDialer dialer(loop_, ping, {connect_to_server, [](ByteView, TimePoint) {}});
+    exchange_probe(dialer, ping, /*is_probe_answered=*/true);
+    EXPECT_TRUE(dialer.take_connect_event());
+    DatagramStream* const stream = dialer.get_stream();
+    sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+    const sock_fprog filter{1, &drop_all};
+    ASSERT_EQ(setsockopt(descriptors[0], SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+    stream->send_datagram(make_data(1));
+    stream->flush();
+    dialer.set_stalled(true, read_monotonic_clock());
+    ASSERT_THAT(descriptors, testing::SizeIs(2));
+    if (!is_unacknowledged) {
+      ASSERT_EQ(setsockopt(descriptors[0], SOL_SOCKET, SO_DETACH_FILTER, &filter, sizeof filter), 0);
+      ASSERT_TRUE(wait_until([&] { return !stream->get_progress_count(); }));
+    }
+    EXPECT_EQ(dialer.poll(read_monotonic_clock()), is_unacknowledged);
+    EXPECT_EQ(dialer.get_stream() != stream, is_unacknowledged);
+    EXPECT_EQ(dialer.take_connect_event(), is_unacknowledged);
   }
 }
 

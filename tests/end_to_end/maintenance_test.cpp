@@ -80,6 +80,10 @@ TEST_F(MaintenanceTest, GroupKeyChangesUnderLoadAndSessionsSurviveALaterCrash) {
   const Key old_key = read_key_file(directory / "group.key");
   const Key new_key = SystemRandom().generate_array<sizeof(Key)>();
   const nlohmann::json before = show_bundle();
+  // An owner's commit of its site's channels would encrypt the secret under the new key too.
+  ASSERT_TRUE(wait_until([&] {
+    return run_ctl({"show", "channels", "--state", "up"}).at("channels").size() == 2 * site_count;
+  }));
 
   install_group_keys({old_key, new_key});
   install_group_keys({new_key, old_key});

@@ -1,8 +1,8 @@
 # `make fuzz` builds this with clang and coverage feedback. Any other build links the same engine to its own objects, so
 # the short run in CI mutates the seeds without feedback and compiles nothing twice.
-file(GLOB fuzzer_engine /usr/lib/llvm-14/lib/clang/*/lib/linux/libclang_rt.fuzzer_no_main-${CMAKE_SYSTEM_PROCESSOR}.a)
+file(GLOB fuzzer_engine /usr/lib/llvm-*/lib/clang/*/lib/linux/libclang_rt.fuzzer_no_main-${CMAKE_SYSTEM_PROCESSOR}.a)
 if(NOT fuzzer_engine)
-  message(STATUS "libclang-rt-14-dev is not installed, so the fuzzer is left out")
+  message(STATUS "libclang-rt-dev is not installed, so the fuzzer is left out")
   return()
 endif()
 list(GET fuzzer_engine 0 fuzzer_engine)

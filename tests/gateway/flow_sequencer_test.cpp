@@ -119,6 +119,19 @@ TEST(FlowSequencerTest, FlowThatGoesOnAtItsSourceHasOvertakenTheForwardedPackets
   EXPECT_THAT(harness.dropped, ElementsAre(1, 2));
 }
 
+// The first forwarded packet shows that the flow came from the forwarder, although it pauses just after its return.
+TEST(FlowSequencerTest, OvertakenPacketMeansThatItsSuccessorsAreNoLaterRoute) {
+  SequencerHarness harness;
+  const SourceId peer = harness.sequencer.add_source(sequencer_start + 1s);
+  harness.add_packet(SourceId::core_port, 1, 4, sequencer_start + 50ms);
+  harness.add_packet(peer, 1, 1, sequencer_start, /*hop_count=*/1);
+  harness.add_packet(peer, 1, 2, sequencer_start + 30ms, /*hop_count=*/1);
+  harness.add_packet(peer, 1, 3, sequencer_start + 49ms, /*hop_count=*/1);
+  harness.advance_to(sequencer_start + 200ms, {peer});
+  EXPECT_THAT(harness.accepted[1], ElementsAre(4));
+  EXPECT_THAT(harness.dropped, ElementsAre(1, 2, 3));
+}
+
 TEST(FlowSequencerTest, PacketFromASlowLinkDoesNotPassThoseOfAnUnknownFlow) {
   SequencerHarness harness;
   const SourceId peer = harness.sequencer.add_source(distant_past);

@@ -214,6 +214,37 @@ TEST_F(PathMonitorTest, RandomLossShowsInTheRatioAndIsNoDeadFlow) {
   EXPECT_NEAR(static_cast<double>(status.lost_probes()) / static_cast<double>(status.sent_probes()), 0.1, 0.025);
 }
 
+TEST_F(PathMonitorTest, EarlierFailureOfTheRoutesDoesNotHideADeadMember) {
+  run_for(1s);
+  drops_probe = [](uint32_t /*router_index*/, const PathProbe& probe) { return !is_link_probe(probe); };
+  run_for(2s);
+  probing = {};
+  run_for(1s);
+  EXPECT_EQ(get_status(0).state(), PathStatus::UNROUTED);
+  drops_probe = [](uint32_t /*router_index*/, const PathProbe& probe) { return probe.source.port % 2 == 1; };
+  run_for(3s);
+  EXPECT_EQ(get_status(0).state(), PathStatus::PARTIAL);
+}
+
+TEST_F(PathMonitorTest, NewHolderListsAShortLossOfItsRouteBesideAWorkingOne) {
+  constexpr ShardId new_shard_id{2};
+  const std::vector<PoolBlock> new_blocks{make_block("100.65.0.0/24", "2001:db8:1::/56")};
+  run_for(1s);
+  path->set_shard(new_shard_id, new_blocks, probing);
+  run_for(100ms);
+  ShardProbes& probes = path->get_shard_probes(new_shard_id);
+  for (int index = 0; index < 4; ++index) {
+    probes.take_gaps();
+    drops_probe = [&](uint32_t /*router_index*/, const PathProbe& probe) {
+      return probe.shard_id == to_underlying(new_shard_id);
+    };
+    run_for(30ms);
+    drops_probe = nullptr;
+    run_for(420ms);
+    EXPECT_THAT(probes.take_gaps(), testing::ElementsAre(testing::Field(&ProbeGap::has_loss, true))) << index;
+  }
+}
+
 // The parameter is the number of members. One is dead, and carries neither the link probes nor the block probes.
 class AddressHashTest : public testing::TestWithParam<uint32_t>, public PathFixture {
  protected:

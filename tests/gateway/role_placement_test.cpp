@@ -43,8 +43,16 @@ TEST_F(RolePlacementTest, HealthyShardStaysUntilItsStandbyRanksHigher) {
   EXPECT_EQ(decide_handover(), std::nullopt);
 }
 
-TEST_F(RolePlacementTest, OverloadPreventsEveryPlannedMoveButADrain) {
-  peer.outranks_holder = true;
+TEST_F(RolePlacementTest, OverloadedHolderReturnsAShardOnlyToAGatewayWithSpareCapacity) {
+  peer.outranks_holder = input.holder.is_overloaded = true;
+  EXPECT_EQ(decide_handover(), HandoverReason::placement);
+  peer.health.is_overloaded = true;
+  EXPECT_EQ(decide_handover(), std::nullopt);
+  input.holder.is_overloaded = false;
+  EXPECT_EQ(decide_handover(), std::nullopt);
+}
+
+TEST_F(RolePlacementTest, OverloadPreventsEveryOtherPlannedMoveButADrain) {
   input.holder.path_quality = PathQuality::degraded;
   EXPECT_EQ(decide_handover(), HandoverReason::core_path_degraded);
   for (GatewayHealth* health : {&input.holder, &peer.health}) {

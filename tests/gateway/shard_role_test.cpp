@@ -184,6 +184,19 @@ TEST_F(ShardRoleTest, HolderWithoutACorePathYieldsUntilItsPathReturns) {
   EXPECT_EQ(group.read_shard().holder_id(), 1);
 }
 
+TEST_F(ShardRoleTest, PathThatReturnsDuringTheHandoverAttractsNoPackets) {
+  first.has_core_link = false;
+  while (first.gateway->get_role_name(ShardId{1}) == "holder") group.run_for(GatewayGroup::step_duration);
+  first.has_core_link = true;
+  while (second.gateway->get_role_name(ShardId{1}) != "holder") {
+    EXPECT_THAT(first.routes.preferred, IsEmpty());
+    if (first.gateway->get_role_name(ShardId{1}) == "handover") {
+      EXPECT_THAT(first.routes.backup, IsEmpty());
+    }
+    group.run_for(GatewayGroup::step_duration);
+  }
+}
+
 TEST_F(ShardRoleTest, FailureOfTheRouterMovesNothing) {
   first.has_core_link = second.has_core_link = false;
   group.run_for(3s);

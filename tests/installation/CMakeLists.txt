@@ -1,6 +1,6 @@
 add_test(NAME Installation.BuildsPackages
   COMMAND ${CMAKE_CPACK_COMMAND} --config ${PROJECT_BINARY_DIR}/CPackConfig.cmake -B ${CMAKE_CURRENT_BINARY_DIR}/packages)
-set_tests_properties(Installation.BuildsPackages PROPERTIES LABELS packaging FIXTURES_SETUP packages)
+set_tests_properties(Installation.BuildsPackages PROPERTIES LABELS packaging COST 200 FIXTURES_SETUP packages)
 
 # ARGN lists the classes or methods of `file`.py that are each one test.
 function(stackbond_add_installation_tests file)
@@ -21,3 +21,6 @@ stackbond_add_installation_tests(enrolment_test EnrolmentTest)
 stackbond_add_installation_tests(outage_policy_test OutagePolicyTest)
 stackbond_add_installation_tests(tcp_fallback_test TcpOverAnycastTest TcpOverDnsTest SharedAddressTest)
 stackbond_add_installation_tests(radius_test RadiusAuthorizationTest RadiusAccountingTest)
+# The longest tests start first.
+set_tests_properties(Installation.GatewayMaintenanceTest Installation.OutagePolicyTest Installation.RadiusAuthorizationTest
+  Installation.RadiusAccountingTest PROPERTIES COST 10)

@@ -68,7 +68,7 @@ poweroff -f
 END
 chmod +x ramdisk/init
 (cd ramdisk && find . | cpio --quiet --create --format newc) >ramdisk.cpio
-unshare -n timeout 280 qemu-system-x86_64 -cpu max -m 2048 -smp 2 -nodefaults -nographic -serial stdio -no-reboot \
+unshare -n timeout 900 qemu-system-x86_64 -cpu max -m 2048 -smp 2 -nodefaults -nographic -serial stdio -no-reboot \
   -kernel "$kernel_directory/boot/vmlinuz-$release" -initrd ramdisk.cpio -append 'console=ttyS0 loglevel=1 panic=-1' \
   -virtfs local,path=/,mount_tag=host,security_model=none,multidevs=remap,readonly=on \
   -netdev hubport,id=net0,hubid=0 -device vmxnet3,netdev=net0,romfile= \

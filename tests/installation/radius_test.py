@@ -19,6 +19,7 @@ class RadiusTest(DeploymentTest):
         # The site is silent while accounting begins, so that the usage before that time is known exactly.
         self.site.run_script("systemctl stop stackbond-agent")
         self.run_ctl("subscriber suspend farm")
+        self.run_ctl("subscriber resume farm")
         blocks = [block.replace("interval_s = 600", "interval_s = 1\nauthorization_interval_s = 1")
                   for block in read_guide_blocks("radius.md", "Setting it up")]
         self.run_blocks(blocks[:2])

@@ -135,7 +135,11 @@ class DebianKernelTest(VirtualMachineTest):
             shutil.copy(Path(os.environ["STACKBOND_TEST_DIRECTORY"], name), self.core.home)
         machine = self.boot_machine("core-1", "amd64", "debian", memory_mib=2048)
         for name in names:
-            machine.run_script(f"./{name}")
+            # Each test has its own timeout, because the emulated verifier needs a minute for a gateway's programs.
+            test_count = machine.run_script(f"./{name} --gtest_list_tests").count("\n  ")
+            self.assertGreater(test_count, 0)
+            for index in range(test_count):
+                print(machine.run_script(f"GTEST_TOTAL_SHARDS={test_count} GTEST_SHARD_INDEX={index} ./{name}"))
 
     def test_quick_start_under_systemd(self) -> None:
         self.core = self.boot_machine("core-1", "amd64", "debian", memory_mib=2048)

@@ -120,7 +120,8 @@ class RepeatedRestoreTest(LocalGroupTest):
 
     def run_failing_restore(self) -> bool:
         """Returns whether member 1 has replaced its data."""
-        self.assertEqual(self.try_ctl("--timeout 1 ledger restore backup").returncode, 1)
+        # Each attempt makes member 1 save its keys again, so the timeout must exceed the duration of that.
+        self.assertEqual(self.try_ctl("--timeout 5 ledger restore backup").returncode, 1)
         return any(self.get_disk(1).glob("replaced-*"))
 
 

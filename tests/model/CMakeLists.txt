@@ -1,5 +1,5 @@
 add_test(NAME Model.KeepsEveryInvariant COMMAND ${PROJECT_SOURCE_DIR}/model/check.sh)
-set_tests_properties(Model.KeepsEveryInvariant PROPERTIES LABELS model)
+set_tests_properties(Model.KeepsEveryInvariant PROPERTIES LABELS model COST 200)
 foreach(macro WITHOUT_FENCE WITHOUT_COMPARE_AND_SWAP WITHOUT_LEDGER_READ WITHOUT_PENDING_SESSION WITHOUT_MOVE_REVISION)
   add_test(NAME Model.FindsViolation/${macro} COMMAND ${PROJECT_SOURCE_DIR}/model/check.sh ${macro})
   set_tests_properties(Model.FindsViolation/${macro} PROPERTIES LABELS model)

@@ -162,6 +162,11 @@ TEST_F(GroupHealth, ExportsEachProblemWithEscapedLabels) {
           R"(stackbond_problem{code="process_down",severity="warning",subject="a\"b",message="a\"b is evicted"} 1)"));
 }
 
+TEST_F(GroupHealth, NamesTheServerAtWhichOneSiteLosesDatagrams) {
+  observation_.servers[1]["has_lossy_site"] = true;
+  EXPECT_THAT(list_problems(), ElementsAre(testing::StartsWith("notice lossy_site: server-1 loses over 25%")));
+}
+
 TEST(ProblemCodes, HaveAnAlertUnlessTheyAreNoticesAndAreDocumented) {
   const std::string rules = read_whole_file(STACKBOND_SOURCE_DIRECTORY "/packaging/monitoring/alerts.yml");
   const std::string manual = read_whole_file(STACKBOND_SOURCE_DIRECTORY "/docs/monitoring.md");

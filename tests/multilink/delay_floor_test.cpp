@@ -74,6 +74,15 @@ TEST_F(DelayFloorTest, KeepsTheDelayOfTheHandshakeAndNeverRaisesItForQuic) {
   }
 }
 
+TEST_F(DelayFloorTest, KeepsTheDelayOfTheHandshakeThroughOneSlowSecond) {
+  floor = DelayFloor(now, /*may_rise=*/false, slow_lead_time);
+  rate = 2 * full_rate;
+  send_for(6s);
+  rate = full_rate / 2;
+  send_for(1s);
+  EXPECT_EQ(floor.get_duration(now), slow_lead_time);
+}
+
 TEST_F(DelayFloorTest, SurvivesAPauseOfTheSender) {
   send_for(60s);
   rate = 0;

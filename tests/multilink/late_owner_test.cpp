@@ -73,7 +73,7 @@ TEST_P(LateOwnerTest, OnlyAnAgentShortensItsBacklogUnderAFairShare) {
   OwnerLink& owner = pair->get_owner_link();
   owner.set_rate_limit(500);
   owner.announce_policies(500, std::nullopt, pair->get_time());
-  owner.announce_load({.has_fair_share = true}, pair->get_time());
+  owner.announce_load({.share_packet_rate = 42}, pair->get_time());
   pair->run_for(4s);
   const UdpFlow& flow = add_udp_flow(sender, 5);
   pair->run_for(2500ms);

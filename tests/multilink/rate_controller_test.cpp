@@ -37,7 +37,7 @@ class RateControllerTest : public testing::Test {
                              .arrival_time = now - base_delay,
                              .delay = base_delay + receipt.queue,
                              .base_delay = base_delay},
-                            2 * base_delay, now);
+                            feedback_delay, now);
     }
     return fmt::format("{} {:.0f} {:.0f}",
                        std::array{"starting", "probing", "draining"}.at(to_underlying(controller.get_phase())),
@@ -45,6 +45,7 @@ class RateControllerTest : public testing::Test {
   }
 
   TimePoint now{1s};
+  Duration feedback_delay = 2 * base_delay;
   RateController controller;
 };
 
@@ -54,6 +55,16 @@ TEST_F(RateControllerTest, StartsFastUntilAQueueFormsAndThenDrainsIt) {
   EXPECT_EQ(receive({.mbps = 20, .queue = 30ms}), "draining 20 12");
   EXPECT_EQ(receive({.mbps = 20, .queue = 15ms}), "draining 20 12");
   EXPECT_EQ(receive({.mbps = 12, .count = 2}), "probing 20 21");
+}
+
+TEST_F(RateControllerTest, TheCapacityOfATcpChannelAtMostHalvesInARoundTrip) {
+  controller.set_over_tcp(true);
+  feedback_delay = 10 * receipt_interval;
+  const double initial_capacity = controller.get_capacity();
+  receive({.mbps = 0.7, .queue = 200ms, .count = 10});
+  EXPECT_NEAR(controller.get_capacity(), initial_capacity / 2, initial_capacity / 10);
+  receive({.mbps = 0.7, .queue = 200ms, .count = 30});
+  EXPECT_NEAR(controller.get_capacity(), 0.7 * 125'000, 5'000);
 }
 
 TEST_F(RateControllerTest, TheFirstWindowGrowsOnlyWithWhatArrivesInOneRoundTrip) {

@@ -53,6 +53,49 @@ TEST_P(SiteTargetTest, AVideoCallThatStartsBesideManyTransfersOfAnyKindStaysClea
   }
 }
 
+TEST_P(SiteTargetTest, OnlyTheFirstFramesOfACallWaitForTheSlowerChannelsOfRunningTransfers) {
+  start_warm_site({make_channel(10, 10, 5ms), make_channel(10, 10, 60ms)});
+  start_transfers(8, sender);
+  pair->run_for(2s);
+  const FrameFlow& call = workloads->start_frames(sender, 2);
+  pair->run_for(1s);
+  EXPECT_LT(call.get_delay(87), 35ms);
+}
+
+TEST_P(SiteTargetTest, AChannelThatHasNumberedAheadServesTheHeadOnceACallBegins) {
+  for (Duration lead_time = 60ms; lead_time < 200ms; lead_time += 10ms) {
+    start_warm_site({make_channel(8, 8, 31ms), make_channel(0.8, 0.8, 18ms)});
+    start_transfers(20, sender);
+    pair->run_for(lead_time);
+    const FrameFlow& call = workloads->start_frames(sender, 0.48, 30, 500);
+    pair->run_for(1500ms);
+    EXPECT_LT(call.get_delay(100), 250ms) << lead_time / 1ms;
+  }
+}
+
+TEST_P(SiteTargetTest, AnOverflowOfItsShortBufferDoesNotKeepACallOffTheBestChannel) {
+  for (const double mbps : {30, 45, 60, 90}) {
+    start_warm_site({make_fibre_channel(mbps, mbps, 8ms), make_dsl_channel(5, 5, 16ms)});
+    const FrameFlow& call = workloads->start_frames(sender, 3);
+    start_transfers(4, sender);
+    pair->run_for(2s);
+    EXPECT_FALSE(get_status(0).is_slow) << mbps;
+    EXPECT_LT(call.get_delay(50), 25ms) << mbps;
+  }
+}
+
+TEST_P(SiteTargetTest, AVideoInsideAVpnStaysOffAMeteredChannelAcrossItsPauses) {
+  std::vector channels{make_channel(3, 3, 13ms), make_channel(40, 40, 8ms)};
+  channels[1].policy = ChannelPolicy::metered;
+  start_warm_site(channels);
+  BulkFlow& video = workloads->start_transfer(sender, vpn);
+  for (int index = 0; index < 6; ++index) {
+    video.request_bytes(2'000'000);
+    const double metered_mbps = measure_load(1, 10s);
+    EXPECT_LT(index > 1 ? metered_mbps : 0, 0.03) << index;
+  }
+}
+
 TEST_P(SiteTargetTest, FlowsThatImitateACallLeaveAThirdToTransfersAndSpareAnEarlierCall) {
   start_warm_site({make_channel(8, 8, 10ms), make_channel(8, 8, 12ms)});
   const FrameFlow& call = workloads->start_frames(sender, 2.5);
@@ -90,7 +133,7 @@ TEST_P(SiteTargetTest, ACallWaitsNeitherForRepairsOnAWideLineNorForTransfersOnAT
   for (const double mbps : {20, 2}) {
     const std::vector channels{make_dsl_channel(mbps, mbps, 22ms), make_channel(4, 4, 310ms)};
     const std::vector<TargetResult> results = judge_calls({.channels = channels, .sender = sender});
-    EXPECT_THAT(results, testing::SizeIs(9));
+    EXPECT_THAT(results, testing::SizeIs(12));
     for (const TargetResult& result : results)
       EXPECT_TRUE(result.is_met || result.name.ends_with("widest"))
           << mbps << " " << result.name << " " << result.value;

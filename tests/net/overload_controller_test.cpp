@@ -183,6 +183,47 @@ TEST_F(UpstreamBacklogTest, ShortStallsThatFollowEachOtherCauseNoLimit) {
   }
 }
 
+// A worker that is never idle, and handles 20 packets of 50 equal bundles per millisecond from a queue with turns.
+class TurnQueueTest : public testing::Test {
+ protected:
+  static constexpr double fair_packet_rate = 400;
+
+  // The queue's delay changes by `delay_step` in each iteration of 10 ms.
+  void run_iterations(int count, Duration delay_step) {
+    for (; count > 0; --count) {
+      now_ += 10ms;
+      delay_ += delay_step;
+      for (uint32_t index = 0; index < 200; ++index) controller_.count_downstream_packet(BundleId{index % 50}, 1000);
+      controller_.add_busy_time(10ms);
+      controller_.update_share({.down = delay_, .up = 10ms}, now_);
+    }
+  }
+
+  // Returns the share at the end of an overload's start, when the queue is empty again.
+  uint32_t start_overload() {
+    while (!controller_.is_limiting()) run_iterations(1, 10ms);
+    run_iterations(4, -delay_ / 4);
+    run_iterations(2, 0ms);
+    return controller_.get_share().down_packet_rate;
+  }
+
+  OverloadController controller_{{.is_downstream_fifo = false}};
+  TimePoint now_{1s};
+  Duration delay_{};
+};
+
+TEST_F(TurnQueueTest, FirstCutAllowsForThePacketsThatHaveJoinedTheQueue) {
+  const double share = start_overload();
+  const double offered_rate = 2 * fair_packet_rate;
+  EXPECT_NEAR(share * get_admitted_share_fraction(offered_rate, share / 1.1), fair_packet_rate, fair_packet_rate / 4);
+}
+
+TEST_F(TurnQueueTest, ShareRisesQuicklyWhileTheQueuesAreEmptyAlthoughTheThreadIsNeverIdle) {
+  const uint32_t share = start_overload();
+  run_iterations(100, 0ms);
+  EXPECT_GT(controller_.get_share().down_packet_rate, 2 * share);
+}
+
 INSTANTIATE_TEST_SUITE_P(Loads, OverloadControllerTest, testing::Combine(testing::Values(1.1, 2, 4), testing::Bool()));
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "provisioning/commit_window.h"
+#include "provisioning/profiles.h"
 #include "provisioning/provisioning.h"
 #include "provisioning/provisioning_keys.h"
 #include "tests/support/memory_store.h"
@@ -88,6 +89,20 @@ TEST_F(HistoryTest, PrunesACommitWindowWithItsLastEvent) {
   day_ += 100;
   prune_history(client_, 30);
   EXPECT_EQ(read_commit_windows(client_), current_windows);
+}
+
+TEST_F(HistoryTest, KeepsTheKeyOfARequestForItsRetention) {
+  ledger::ApiRequest identity;
+  identity.set_key_hash(7);
+  const ProfileRequest request{"token:test", identity, [](const auto&, std::optional<uint32_t> hash) { return !hash; }};
+  set_profile(client_, {"lte", "#1"}, request);
+  set_profile(client_, {"lte", "#2"});
+  day_ += static_cast<int>(request_retention.count());
+  prune_history(client_, 1);
+  EXPECT_EQ(set_profile(client_, {"lte", "#1"}, request).text, "#2");
+  ++day_;
+  prune_history(client_, 400);
+  EXPECT_EQ(set_profile(client_, {"lte", "#1"}, request).text, "#1");
 }
 
 TEST_F(HistoryTest, GivesOutUnusedAddressesFirstAndThenTheOneThatWasFreedFirst) {

@@ -291,6 +291,9 @@ TEST_F(Provisioning, OneChangeOrPageReadsFewKeysOfALargeLedger) {
   EXPECT_THAT(list_subscribers(client_, {.previous_id = BundleId{299}, .max_count = 700}),
               testing::AllOf(testing::SizeIs(700), testing::Contains(testing::Field(&Subscriber::id, BundleId{999}))));
   EXPECT_LT(store_.snapshot_entry_count, 1000);
+  store_.snapshot_entry_count = 0;
+  add_names({"c"});
+  EXPECT_EQ(store_.snapshot_entry_count, 1) << "an addition reads only the pool";
 }
 
 TEST_F(Provisioning, PagesSkipRemovedSubscribersAndGapsInTheIdentifiers) {

@@ -2,6 +2,7 @@
 
 #include "provisioning/radius_records.h"
 #include "provisioning/subscriber_csv.h"
+#include "radius/subscriber_update.h"
 #include "tests/radius/radius_group.h"
 
 namespace stackbond::radius {
@@ -68,6 +69,21 @@ TEST_F(AuthorizationTest, TheEndOfACoaRestoresOnlyWhatItHasReplacedWithoutAnAnsw
   EXPECT_EQ(std::pair(read_record().up_rate_kbps(), read_record().down_rate_kbps()), std::pair(1000U, 2048U));
   EXPECT_THAT(read_record().routed_prefixes(), ElementsAre("203.0.113.0/29"));
   EXPECT_THAT(read_record().quarantined_bindings(), ElementsAre("203.0.113.8/29"));
+}
+
+TEST_F(AuthorizationTest, TheFirstAnswerKeepsAnOperatorsSuspension) {
+  apply_changes(ledger, {{.name = "farm", .is_suspended = true}});
+  accept_farm({{"Mikrotik-Rate-Limit", "20M"}});
+  EXPECT_EQ(read_record().down_rate_kbps(), 20'000);
+  EXPECT_TRUE(read_record().is_suspended());
+}
+
+TEST_F(AuthorizationTest, TheFirstAnswerResumesASubscriberThatWasAddedAsSuspended) {
+  const auto [id, record] =
+      add_subscribers(ledger, {{.name = "new", .public_key = Key{3}, .is_suspended = true}}).front();
+  apply_changes(ledger, {{.name = "new", .up_rate_kbps = 700}});
+  SubscriberSnapshot snapshot = read_snapshots(ledger, {id}).front();
+  EXPECT_EQ(plan_acceptance(snapshot, {}, {}, /*is_coa_newer=*/false, {}).is_suspended, false);
 }
 
 TEST_F(AuthorizationTest, AnAuthorizationFromABackupDoesNotUndoASuspension) {

@@ -167,6 +167,7 @@ class RandomHistory {
       default:
         toggle_coa(record, change);
     }
+    if (command_count_ % 3 == 0) change.remote_request.emplace().identity.emplace().set_key_hash(command_count_);
     apply_changes(ledger_.get_client(), {change});
   }
 
@@ -352,7 +353,7 @@ class RandomHistory {
     check_indexes();
     check_epochs(restore);
     check_site_reports(restore);
-    check_outage_chunks(restore);
+    check_history_keys(restore);
     check_prefix_lengths();
     restored_last_id_ = std::stoul(ledger_.get_store().read_key(std::string(last_id_key)).value);
     EXPECT_GE(restored_last_id_, state_.last_id);
@@ -461,10 +462,10 @@ class RandomHistory {
     }
   }
 
-  void check_outage_chunks(const MemoryRestore& restore) {
+  void check_history_keys(const MemoryRestore& restore) {
     for (const LedgerCopy& copy : restore.ledgers) {
       for (const KeyValue& entry : copy.entries) {
-        if (!entry.key.starts_with(outage_prefix)) continue;
+        if (!entry.key.starts_with(outage_prefix) && !entry.key.starts_with(request_prefix)) continue;
         EXPECT_EQ(ledger_.get_store().read_key(entry.key).value, entry.value);
       }
     }

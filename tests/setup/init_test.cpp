@@ -78,7 +78,7 @@ TEST_F(InitTest, SizesALargeGroupWithoutAPeakLikeThePublishedOne) {
   EXPECT_EQ(format_worker_count(plan) + format_gateway_thread_count(plan), "");
   plan.hosts.insert(plan.hosts.end(), 24, {.is_server = true});
   plan.hosts.insert(plan.hosts.end(), 6, {.is_gateway = true});
-  EXPECT_EQ(format_worker_count(plan) + format_gateway_thread_count(plan), "workers = 2\nthreads = 4\n");
+  EXPECT_EQ(format_worker_count(plan) + format_gateway_thread_count(plan), "workers = 2\nthreads = 5\n");
 }
 
 TEST_F(InitTest, WritesTheRadiusFilesOfTheNamedHosts) {

@@ -68,6 +68,28 @@ TEST_P(SlowHostTest, StallsOfEveryServerDrainNone) {
   EXPECT_EQ(run_and_expect_pass(plan)["server_counters"]["moves_completed"], 0);
 }
 
+TEST_P(SlowHostTest, SlowServerTakesTheChannelsOfItsOnlyPeerIfThatIsLossy) {
+  constexpr Duration loss_start_time = first_stall_time + 8s;
+  SimulationPlan plan = make_slow_host_plan(GetParam(), 16s);
+  plan.scenario.servers.count = 2;
+  plan.scenario.traffic.interactive_interval = 20ms;
+  plan.is_lossless = false;
+  add_stalls(plan, get_server_host(1), 0.2, 14s);
+  Fault& fault = add_fault(plan, FaultKind::fabric_loss, loss_start_time, std::nullopt, {0});
+  fault.filter_scope = FilterScope::servers;
+  fault.direction = FaultDirection::inbound;
+  fault.drop_rule = {.loss_percent = 70, .ports = {published_port, tunnel_port}, .protocol = TransportProtocol::udp};
+  Simulation simulation(plan);
+  const auto& servers = simulation.get_group().servers;
+  simulation.run_until(loss_start_time);
+  EXPECT_EQ(servers[1].get_route_state(), RouteState::backup);
+  simulation.run_until(loss_start_time + 3s);
+  EXPECT_EQ(servers[0].get_route_state(), RouteState::backup);
+  EXPECT_EQ(servers[1].get_route_state(), RouteState::preferred);
+  EXPECT_EQ(simulation.get_group().count_bundles()[0], 0);
+  finish_and_expect_pass(simulation);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowHostTest, testing::Range<uint64_t>(1, 4));
 
 TEST(RefillTest, ReturnedServersGetTheirShareWithinTwentySecondsAndKeepIt) {

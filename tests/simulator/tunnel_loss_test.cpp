@@ -126,5 +126,42 @@ TEST_P(TunnelLossTest, LossOfTheWholeFabricDemotesNobody) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TunnelLossTest, testing::Range<uint64_t>(1, 13));
 
+// The same datagrams may be lost on the site's line, so the server must stay ready.
+bool is_lossy_ingress_of_only_site_named(uint64_t seed) {
+  auto [plan, start] = draw_loss_case(seed, 60, 80, FilterScope::servers);
+  plan.scenario.groups[0].count = 1;
+  plan.scenario.groups[0].profile_indexes = {dsl_profile};
+  plan.scenario.duration = start + 6s;
+  Fault& fault = plan.scenario.faults[0];
+  fault.direction = FaultDirection::inbound;
+  fault.duration.reset();
+  fault.drop_rule.ports = {published_port};
+  const auto query_status = [](Simulation& simulation, size_t index) {
+    return simulation.query_process(get_server_host(index)).value().server();
+  };
+  Simulation trial(plan);
+  trial.run_until(start - 100ms);
+  size_t ingress_index = 0;
+  while (query_status(trial, ingress_index).channel_count() == 0) ++ingress_index;
+  fault.server_indexes = {ingress_index};
+  SCOPED_TRACE(describe_plan(plan));
+
+  Simulation simulation(plan);
+  simulation.run_until(start + 5s);
+  for (size_t index = 0; index < plan.scenario.servers.count; ++index) {
+    const management::ServerStatus status = query_status(simulation, index);
+    EXPECT_TRUE(!status.has_lossy_site() || index == ingress_index) << index;
+    EXPECT_TRUE(status.is_ready()) << index;
+  }
+  return query_status(simulation, ingress_index).has_lossy_site();
+}
+
+// In about 1 of 100 cases the site leaves after a single run of losses, which looks like an interruption.
+TEST(IngressLossTest, TheOnlySiteShowsWhichPublishedPortIsLossy) {
+  int named_count = 0;
+  for (uint64_t seed = 1; seed <= 16; ++seed) named_count += is_lossy_ingress_of_only_site_named(seed) ? 1 : 0;
+  EXPECT_GE(named_count, 14);
+}
+
 }  // namespace
 }  // namespace stackbond::lab

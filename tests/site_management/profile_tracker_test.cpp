@@ -100,7 +100,7 @@ class ProfileTrackerTest : public testing::Test {
   [[nodiscard]] Duration get_batch_delay() const { return tracker.get_config().options.link.batch_delay; }
 
   const SiteProfile first{"lte", 1, "# \"Café\" '''\n\tbatch_delay_ms = 1\n"};
-  const SiteProfile second{"lte", 2, "batch_delay_ms = 2"};
+  const SiteProfile second{"lte", 2, "batch_delay_ms = 2\n[[channels]]\ninterface = 'wan0'\nenabled = false"};
   TimePoint now{1s};
   ProfileTracker tracker{make_local_config(), {}};
 };
@@ -130,6 +130,25 @@ TEST_F(ProfileTrackerTest, RollsBackAfterTheTimeoutAndTriesOnlyANewVersion) {
             (ProfileResult{second.compute_id(), ProfileState::rolled_back, "the site had no service for 60 s"}));
   prove_profile({"lte", 3, second.text});
   EXPECT_EQ(get_batch_delay(), 2ms);
+}
+
+TEST_F(ProfileTrackerTest, AnOutageRollsBackOnlyAProfileThatCanBeItsCause) {
+  const std::map<std::string, ProfileState> states{{"kind = 'dsl'\ncarrier = 'Telco'", ProfileState::applied},
+                                                   {"policy = 'backup'\nquota_gb = 1", ProfileState::applied},
+                                                   {"quota_gb = 1\nover_quota = 'off'", ProfileState::rolled_back},
+                                                   {"gateway = '192.0.2.1'", ProfileState::rolled_back},
+                                                   {"enabled = false", ProfileState::rolled_back},
+                                                   {"[[channels]]\ninterface = 'wan9'", ProfileState::rolled_back}};
+  for (const auto& [keys, state] : states) {
+    prove_profile(first);
+    tracker.handle_profile({"lte", 2, "[[channels]]\ninterface = 'wan0'\n" + keys}, now);
+    if (!tracker.poll_trial(/*has_service=*/false, 0, now += 60s)) {
+      EXPECT_GT(tracker.get_trial_deadline(), now);
+      EXPECT_TRUE(tracker.poll_trial(/*has_service=*/true, 1, now += 1s));
+    }
+    EXPECT_EQ(tracker.get_result().state, state) << keys;
+    prove_profile({});
+  }
 }
 
 TEST_F(ProfileTrackerTest, ARebootEndsATrial) {

@@ -14,4 +14,4 @@ interface. The fallback's route vanished with the address too, and now uses the 
 **Cost.** None.
 
 **Tests.** `PolicyRoutingTest.GatewayOfAnInterfaceOutlastsTheAddressOfItsChannel`;
-`tests/faults/address_loss_stops_other_channel_of_interface.py`.
+`tests/faults/agent_host/channel_loses_gateway_of_interface.py address_loss_stops_other_channel_of_interface`.

@@ -9,4 +9,4 @@ through an uplink.
 
 **Cost.** After a failed start the block stays until an agent has started and stopped.
 
-**Test.** `tests/faults/agent_error_exit_lifts_lan_block.py`.
+**Test.** `tests/faults/agent_host/agent_error_exit_lifts_lan_block.py`.

@@ -11,4 +11,4 @@ came first, so the new LAN had no IPv6.
 
 **Cost and limits.** An agent without that key leaves its own subscriber's prefix where it is, because an administrator may have assigned it.
 
-**Tests.** `SiteRoutingTest.PrefixMovesToAChangedLanInterface`; `tests/faults/changed_lan_interface_keeps_prefix.py`.
+**Tests.** `SiteRoutingTest.PrefixMovesToAChangedLanInterface`; `tests/faults/agent_host/changed_lan_interface_keeps_prefix.py`.

@@ -11,4 +11,4 @@ table's default route through the same gateway.
 
 **Cost.** None.
 
-**Tests.** `PolicyRoutingTest.KeepsThePreferredSourceOfARouteIfItIsTheUplinksAddress`; `tests/faults/channel_ignores_source_of_default_route.py`.
+**Tests.** `PolicyRoutingTest.KeepsThePreferredSourceOfARouteIfItIsTheUplinksAddress`; `tests/faults/agent_host/channel_ignores_source_of_default_route.py`.

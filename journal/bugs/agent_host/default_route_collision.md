@@ -1,6 +1,6 @@
 # The bundle's default route kept an uplink from returning
 
-**Found by** a model that wrote none of the code, with `tests/faults/uplink_without_metric_never_returns.py`.
+**Found by** a model that wrote none of the code, with `tests/faults/agent_host/uplink_without_metric_never_returns.py`.
 
 **Symptom.** After a new DHCP lease, an uplink without a route metric had no default route, and its channel never returned.
 

@@ -8,4 +8,4 @@
 
 **Fix.** It installs the agent's policy routing while it runs, in tables that no agent can use, and removes it on SIGINT and SIGTERM too.
 
-**Test.** `tests/faults/enrol_fails_with_strict_rp_filter.py`.
+**Test.** `tests/faults/agent_host/enrol_fails_with_strict_rp_filter.py`.

@@ -20,4 +20,4 @@ systemd-resolved and OpenWrt. For a wrong answer of the system's resolver, see `
 
 **Cost.** Two queries per uplink and name server in each round, also on metered uplinks, while the system's resolver fails.
 
-**Tests.** `tests/daemons/server_resolver_test.cpp` and `tests/faults/failed_first_uplink_blocks_name_resolution.py`.
+**Tests.** `tests/daemons/server_resolver_test.cpp` and `tests/faults/agent_host/failed_first_uplink_blocks_name_resolution.py`.

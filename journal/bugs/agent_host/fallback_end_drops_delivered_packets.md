@@ -15,4 +15,4 @@ a session, which sets the addresses and routes before any data.
 **Cost.** One read of the owner's contact for each packet.
 
 **Tests.** `SiteRoutingTest.EndsAFallbackBeforeADeliveryOnlyAfterNewContact`, `DeliveryPacerTest.FlushesTheWholeBacklog` and
-`tests/faults/fallback_end_drops_delivered_packets.py`. No test covers the daemon's calls of the flush.
+`tests/faults/agent_host/fallback_end_drops_delivered_packets.py`. No test covers the daemon's calls of the flush.

@@ -11,4 +11,4 @@ which uses that copy and selects the other address.
 **Fix.** The copy keeps `src` for IPv6 too.
 
 **Tests.** `PolicyRoutingTest.KeepsThePreferredSourceOfAnIpv6Route` and
-`tests/faults/ipv6_channel_ignores_source_of_default_route.py`.
+`tests/faults/agent_host/ipv6_channel_ignores_source_of_default_route.py`.

@@ -12,4 +12,4 @@ device. The kernel dropped them, because their destination was not local.
 **Cost.** A datagram that arrives without a lease is decrypted twice.
 
 **Tests.** `SubscriberLifeCycle.LeaseReturnsBeforeTheFirstDeliveryAndOnlyWithAnAuthenticDatagram` and
-`tests/faults/lease_renewal_drops_delivered_packets.py`.
+`tests/faults/agent_host/lease_renewal_drops_delivered_packets.py`.

@@ -18,4 +18,4 @@ reach a withdrawn record for as long as one channel uses it.
 without a working channel queries through each uplink after each lookup.
 
 **Tests.** `PrivateNetworkTest.ResolverReplacesItsAddressesOnlyWithAConfirmedAnswer` and
-`tests/faults/modem_dns_answer_replaces_server_addresses.py`.
+`tests/faults/agent_host/modem_dns_answer_replaces_server_addresses.py`.

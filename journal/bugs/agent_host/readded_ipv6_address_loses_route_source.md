@@ -11,4 +11,4 @@ again gave EEXIST.
 **Fix.** Each refresh removes the copies whose source the kernel has cleared, and then adds them again.
 
 **Tests.** `PolicyRoutingTest.RestoresThePreferredSourceOfAReaddedIpv6Address` and
-`tests/faults/readded_ipv6_address_loses_route_source.py`.
+`tests/faults/agent_host/readded_ipv6_address_loses_route_source.py`.

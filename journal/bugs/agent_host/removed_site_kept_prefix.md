@@ -1,6 +1,6 @@
 # A removed site kept its IPv6 prefix
 
-**Found by** a model that wrote none of the code, with `tests/faults/removed_site_keeps_ipv6_prefix.py`.
+**Found by** a model that wrote none of the code, with `tests/faults/agent_host/removed_site_keeps_ipv6_prefix.py`.
 
 **Symptom.** `PREFIX::2/64` stayed on the LAN interface after a removal or a suspension, and returned after a reboot.
 

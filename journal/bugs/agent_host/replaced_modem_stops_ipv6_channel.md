@@ -17,5 +17,5 @@ metric, the agent therefore puts first one that the neighbour table has resolved
 **Cost.** While an interface has two such routers, the agent reads the neighbour table once a second.
 
 **Tests.** `PolicyRoutingTest.CopiesEveryIpv6DefaultRouteOfAnUplinkWithoutTheKeyGateway`,
-`PolicyRoutingTest.PrefersTheResolvedOneOfTwoIpv6RoutersWithTheSameMetric`, `tests/faults/replaced_modem_stops_ipv6_channel.py`
-and `tests/faults/replaced_modem_stops_forwarding_router.py`.
+`PolicyRoutingTest.PrefersTheResolvedOneOfTwoIpv6RoutersWithTheSameMetric`, `tests/faults/agent_host/replaced_modem_stops_channel.py replaced_modem_stops_ipv6_channel`
+and `tests/faults/agent_host/replaced_modem_stops_channel.py replaced_modem_stops_forwarding_router`.

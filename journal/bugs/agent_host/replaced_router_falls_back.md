@@ -7,4 +7,4 @@
 **Fix.** An owner checks the key first. Servers of 15c68c6 do not, so `no_gateway` now ends only a suspension, and no other refusal.
 [A later fix](restarted_resumed_site_never_falls_back.md) stores the reason.
 
-**Tests.** `OutageTimerTest.GatewayOutageDoesNotUnblockAnUnknownOrRemovedSubscriber`, `tests/faults/replaced_router_falls_back.py`.
+**Tests.** `OutageTimerTest.GatewayOutageDoesNotUnblockAnUnknownOrRemovedSubscriber`, `tests/faults/agent_host/replaced_router_falls_back.py`.

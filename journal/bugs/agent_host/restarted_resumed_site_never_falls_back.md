@@ -11,4 +11,4 @@ that names the reason, or until an owner is heard.
 
 **Cost.** None.
 
-**Tests.** `OutageRecordTest.GatewayOutageEndsOnlyAStoredSuspension`, `tests/faults/restarted_resumed_site_never_falls_back.py`.
+**Tests.** `OutageRecordTest.GatewayOutageEndsOnlyAStoredSuspension`, `tests/faults/agent_host/resumed_subscriber_never_falls_back.py restarted_resumed_site_never_falls_back`.

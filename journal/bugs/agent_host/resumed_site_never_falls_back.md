@@ -8,4 +8,4 @@
 
 **Fix.** `no_gateway` and `server_full` clear it too, because a suspended subscriber gets neither.
 
-**Tests.** `OutageTimerTest.RefusalOfAnAuthorizedSubscriberAllowsTheFallbackAgain`, `tests/faults/resumed_site_never_falls_back.py`.
+**Tests.** `OutageTimerTest.RefusalOfAnAuthorizedSubscriberAllowsTheFallbackAgain`, `tests/faults/agent_host/resumed_subscriber_never_falls_back.py resumed_site_never_falls_back`.

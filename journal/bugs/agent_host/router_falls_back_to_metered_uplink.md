@@ -15,4 +15,4 @@ SSH to it still works in an outage.
 **Cost.** In such a fallback, strict reverse-path filtering drops the replies to another program's socket that is bound to another of these
 modems. The kernel's reverse-path lookup cannot be told from that of `connect()`. Outside a fallback the rules are unchanged.
 
-**Tests.** `PolicyRoutingTest.OwnConnectionsFromASharedAddressFollowTheFallback`; `tests/faults/router_falls_back_to_metered_uplink.py`.
+**Tests.** `PolicyRoutingTest.OwnConnectionsFromASharedAddressFollowTheFallback`; `tests/faults/agent_host/router_falls_back_to_metered_uplink.py`.

@@ -16,4 +16,4 @@ the default route of its uplink's table.
 already bypassed its default route.
 
 **Test.** `PolicyRoutingTest.IgnoresTheSplitDefaultRoutesOfAnotherAgent`, and
-`tests/faults/second_agent_loses_its_uplink.py`. Its option `--release-agent` runs the agents of 15c68c6.
+`tests/faults/agent_host/second_agent_loses_its_uplink.py`. Its option `--release-agent` runs the agents of 15c68c6.

@@ -14,4 +14,4 @@ ordered by their preference.
 **Cost.** About one neighbour solicitation a second on the uplink's link, while one of two such routers is unreachable.
 
 **Tests.** `PolicyRoutingTest.SolicitsAnUnresolvedIpv6RouterAndSelectsItByItsPreference` and
-`tests/faults/second_router_keeps_ipv6_channel_down.py`.
+`tests/faults/agent_host/second_router_keeps_ipv6_channel_down.py`.

@@ -13,4 +13,4 @@ same table.
 **Cost.** One table per such address. It is that of an unused channel, so the agent stays within its nine. With eight channels none is
 unused, and the copy has an id above 100,000, which no other agent can have. The rule priorities stay within the nine.
 
-**Tests.** `PolicyRoutingTest.SharedAddressesDoNotChangeTheRoutesOfAnUplinksOwnAddress`, `tests/faults/shared_second_address_misroutes_replies.py`.
+**Tests.** `PolicyRoutingTest.SharedAddressesDoNotChangeTheRoutesOfAnUplinksOwnAddress`, `tests/faults/agent_host/shared_second_address_misroutes_replies.py`.

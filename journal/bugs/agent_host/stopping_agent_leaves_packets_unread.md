@@ -14,4 +14,4 @@ The packets that were in the device when a session ended were read, and dropped 
 
 **Cost.** A stop under load writes the file of uncounted packets.
 
-**Tests.** `RegressionTest.PacketWithoutASessionCountsAsADrop`, `tests/faults/stopping_agent_leaves_packets_unread.py`.
+**Tests.** `RegressionTest.PacketWithoutASessionCountsAsADrop`, `tests/faults/counters/agent_restart_in_outage_loses_packets.py stopping_agent_leaves_packets_unread`.

@@ -10,4 +10,4 @@
 
 **Cost.** After each wrong answer, the other addresses are missing for the 3 s until the uplinks are queried.
 
-**Test.** `tests/faults/withdrawn_records_delay_redial.py`. It is a long script, and the fix has no unit test.
+**Test.** `tests/faults/agent_host/withdrawn_records_delay_service.py withdrawn_records_delay_redial`. It is a long script, and the fix has no unit test.

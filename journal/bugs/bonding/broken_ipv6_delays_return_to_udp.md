@@ -14,4 +14,4 @@ about 7 s.
 **Cost.** Such an uplink sends twice as many pings in a long failure.
 
 **Tests.** `TransportSelectorTest.ReturnsInTimeIfOnlyOneAddressFamilyWorks` and
-`tests/faults/broken_ipv6_delays_return_to_udp.py`.
+`tests/faults/agent_host/broken_ipv6_delays_return_to_udp.py`.

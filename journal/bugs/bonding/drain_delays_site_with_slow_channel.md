@@ -12,4 +12,4 @@ and a receipt. Meeting the limit needs a handover of the reassembler's payloads.
 
 **Cost.** None is known.
 
-**Tests.** `LinkTest.PreloadsTheUpstreamQueueAgainInANewTerm`. `tests/faults/drain_delays_site_with_slow_channel.py` is marked as intermittent: one run had 0.20 s.
+**Tests.** `LinkTest.PreloadsTheUpstreamQueueAgainInANewTerm`. `tests/faults/ownership/drain_delays_site_with_slow_channel.py` is marked as intermittent: one run had 0.20 s.

@@ -7,4 +7,4 @@ latest fragmented flow between the same addresses, where it waited behind that f
 
 **Fix.** The queue guesses a flow only after it has used up its 64 urgent fragments of the second. Until then such a fragment goes first.
 
-**Tests.** `FlowQueueTest.DoesNotQueueTheRestOfADatagramBehindAnotherFragmentedFlow`, `tests/faults/drain_reorders_fragmented_flows.py`.
+**Tests.** `FlowQueueTest.DoesNotQueueTheRestOfADatagramBehindAnotherFragmentedFlow`, `tests/faults/core_routes/drain_reorders_fragmented_flows.py`.

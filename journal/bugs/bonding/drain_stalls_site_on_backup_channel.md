@@ -13,4 +13,4 @@ A channel on which nothing has arrived in the term gets no extra round trip for 
 
 **Cost.** A channel that recovers with the move is used one round trip later. An agent of 15c68c6 still stalls as it did in that release.
 
-**Tests.** `FieldReportTest.ANewTermDoesNotWaitForAChannelThatHadFailed`, `tests/faults/drain_stalls_site_on_backup_channel.py`.
+**Tests.** `FieldReportTest.ANewTermDoesNotWaitForAChannelThatHadFailed`, `tests/faults/ownership/drain_stalls_site_on_backup_channel.py`.

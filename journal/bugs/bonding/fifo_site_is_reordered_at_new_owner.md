@@ -12,4 +12,4 @@ agent does not make within a term, waits until the queue is empty.
 
 **Cost.** One sort of the queued descriptors per term of such a site.
 
-**Tests.** `FlowQueueTest.KeepsArrivalOrderWhenTheDisciplineChanges`; `tests/faults/fifo_site_is_reordered_at_new_owner.py`.
+**Tests.** `FlowQueueTest.KeepsArrivalOrderWhenTheDisciplineChanges`; `tests/faults/ownership/fifo_site_is_reordered_at_new_owner.py`.

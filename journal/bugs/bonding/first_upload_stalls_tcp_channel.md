@@ -14,6 +14,9 @@ delays packets by 1.5 s instead of 5.5 s at 50 ms. Small segments on every conne
 
 **Cost.** 2.5 kB in each direction per move to TCP. On a path with a small MTU, that move takes up to six round trips and 300 ms more.
 
+**A second cause** made the test fail by chance at 300 ms: the link took the first wait for TCP's window of 5 kB for the channel's capacity, and needed seconds to raise it again. That was 1 of 7 runs, and 8 of 10 after
+the pings of late joins, probably because they enlarge that window by one segment. The capacity of a TCP channel now at most halves in a round trip. Four of four runs then had 1.5 s (real processes, a busy machine).
+
 **Long delays** had [a second stall](mtu_fall_stalls_tcp_download.md) after a fall of the MTU.
 
 **Tests.** `TcpChannelTest.DialerUsesMinSegmentsOnlyIfItsProbeIsUnanswered`, and in `tests/faults/` `first_upload_stalls_tcp_channel.py` and

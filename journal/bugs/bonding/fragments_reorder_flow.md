@@ -11,4 +11,4 @@ sent first, up to 64 a second.
 
 **Cost.** The gateway reads two more header bytes of each downstream packet. A bundle that carries fragments uses 768 bytes more.
 
-**Tests.** `FlowClassifierTest`, `FlowQueueTest.KeepsTheOrderOfAFlowWithFragmentedDatagrams`, `tests/faults/fragmented_datagrams_reorder_flow.py`.
+**Tests.** `FlowClassifierTest`, `FlowQueueTest.KeepsTheOrderOfAFlowWithFragmentedDatagrams`, `tests/faults/bonding/fragmented_datagrams_reorder_flow.py`.

@@ -14,4 +14,4 @@ queue is then 90 kB. On real processes the longest delay fell from 3.3 to 1.1 s,
 **Cost.** Up to 40 small queries and answers per second on each tunnel with large datagrams; the CPU time was not measured. A limited tunnel sends ten
 probes of full size per second, and random loss can limit one for 100 ms. An older server takes a query for padding, so tunnels to it are never limited.
 
-**Tests.** `TunnelSizeMonitorTest`, `ProgressTest.IngressServerThatDropsLargePacketsLimitsNoChannel`, `tests/faults/large_packet_drop_starves_site.py`.
+**Tests.** `TunnelSizeMonitorTest`, `ProgressTest.IngressServerThatDropsLargePacketsLimitsNoChannel`, `tests/faults/bonding/large_packet_drop_starves_site.py`.

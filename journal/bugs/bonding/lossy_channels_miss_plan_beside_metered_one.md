@@ -15,4 +15,4 @@ reached the plan, but left a sixth of the normal channel idle beside a slow mete
 
 **Cost.** A slow metered channel with 10% loss carries most of a plan that needs it, as in 15c68c6.
 
-**Tests.** `FieldReportTest.ARatePlanThatNeedsAMeteredChannelIsReachedUnderLoss`, `tests/faults/lossy_channels_miss_plan_beside_metered_one.py`.
+**Tests.** `FieldReportTest.ARatePlanThatNeedsAMeteredChannelIsReachedUnderLoss`, `tests/faults/bonding/lossy_channels_miss_plan_beside_metered_one.py`.

@@ -14,4 +14,4 @@ move now adds 307 and 629 ms.
 reports the datagram as missing. The agent lowers its size as before, and no packet waits for that. Its moves now add 309 and 627 ms.
 
 **Tests.** `OwnerReceiptTest.OversizedDatagramsLowerTheSizeWithoutDelayingPackets`;
-`tests/faults/move_to_lower_fabric_mtu_stalls_upstream.py`, also with `--release-agent`.
+`tests/faults/ownership/move_to_lower_fabric_mtu_stalls_upstream.py`, also with `--release-agent`.

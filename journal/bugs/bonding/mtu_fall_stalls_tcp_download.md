@@ -21,5 +21,5 @@ until it returns to UDP or the agent restarts.
 silence, which is 2.7 s, and the next one needs a handshake. Replacing a connection at each request of the link
 [starves such a channel](../../tcp_fallback.md#long-round-trips).
 
-**Tests.** `TcpChannelTest.DialerUsesMinSegmentsAfterAnOldConnectionStallsButNotAfterAReset`; `tests/faults/mtu_fall_stalls_tcp_download.py`.
+**Tests.** `TcpChannelTest.DialerUsesMinSegmentsAfterAnOldConnectionStallsButNotAfterAReset`; `tests/faults/bonding/mtu_fall_stalls_tcp.py mtu_fall_stalls_tcp_download`.
 `mtu_fall_stalls_geostationary_tcp_channel.py` failed in 2 of 3 runs, and is marked as an intermittent failure.

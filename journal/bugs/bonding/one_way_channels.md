@@ -10,4 +10,4 @@ owner that sent to an address which a site merely names could be aimed at anyone
 would have to keep a silent port open instead of searching. That would still help only until the NAT's mapping expires, because nothing
 refreshes it. No code was tried.
 
-**Test.** `tests/faults/one_way_channels_never_resume.py` is expected to fail.
+**Test.** `tests/faults/bonding/one_way_channels_never_resume.py` is expected to fail.

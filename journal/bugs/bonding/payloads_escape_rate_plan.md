@@ -21,6 +21,6 @@ the excess. [The first version cost more](preload_budget_starves_honest_sites.md
 from an honest site, whose receipts can be the same. Any rule therefore bills honest sites for packets that they never get, or leaves the dropped
 payloads unbilled. Without the 8 MiB, one window would remain, and honest sites would lose their slow channels at their first drop. Encrypting
 each payload with a key that only its binding carries would work, but a modified agent can claim to be an older one.
-`tests/faults/payloads_escape_bill_without_rate_plan.py` is expected to fail.
+`tests/faults/counters/payloads_escape_bill_without_rate_plan.py` is expected to fail.
 
-**Tests.** `PreloadBudgetTest`, `PreloadCancellationTest`, `tests/faults/payloads_escape_bill_and_rate_plan.py`.
+**Tests.** `PreloadBudgetTest`, `PreloadCancellationTest`, `tests/faults/counters/payloads_escape_bill_and_rate_plan.py`.

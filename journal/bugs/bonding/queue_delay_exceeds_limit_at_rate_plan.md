@@ -10,4 +10,4 @@
 
 **Cost.** Such a packet is now dropped and counted instead of arriving late.
 
-**Tests.** `FieldReportTest.NoPacketWaitsForOverThreeSecondsAtARateLimit`; `tests/faults/queue_delay_exceeds_limit_at_rate_plan.py`.
+**Tests.** `FieldReportTest.NoPacketWaitsForOverThreeSecondsAtARateLimit`; `tests/faults/bonding/queue_delay_exceeds_limit_at_rate_plan.py`.

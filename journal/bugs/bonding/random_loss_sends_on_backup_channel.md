@@ -12,4 +12,4 @@ arrived on the stalled channel within 200 ms. The backup now carries at most 0.1
 **Cost.** A channel that fails in only one direction is replaced by a backup or metered one up to a round trip later. Packets wait during a
 stall that the backup used to cover.
 
-**Tests.** `FieldReportTest.RandomLossOnAGeostationaryChannelDoesNotStartTheBackup`; `tests/faults/random_loss_sends_on_backup_channel.py`.
+**Tests.** `FieldReportTest.RandomLossOnAGeostationaryChannelDoesNotStartTheBackup`; `tests/faults/bonding/random_loss_sends_on_backup_channel.py`.

@@ -22,4 +22,4 @@ The pause alone also cost up to 5% of the plan's rate on a geostationary channel
 **Cost and limits.** The fix cost up to 1% of the plan's rate. A plan that needs a slow metered channel still puts up to about 2 Mbit/s more on it
 than necessary in these cases, because the estimate has a margin and falls while the normal channel is not full.
 
-**Tests.** `FieldReportTest.AMeteredChannelCarriesOnlyThePartOfARatePlanThatExceedsTheOthers`; `tests/faults/rate_plan_sends_on_metered_channel.py`.
+**Tests.** `FieldReportTest.AMeteredChannelCarriesOnlyThePartOfARatePlanThatExceedsTheOthers`; `tests/faults/bonding/rate_plan_sends_on_metered_channel.py`.

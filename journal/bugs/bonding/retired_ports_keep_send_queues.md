@@ -8,4 +8,4 @@
 
 **Cost.** One comparison per datagram.
 
-**Test.** `tests/faults/outage_exceeds_memory_limit.py`.
+**Test.** `tests/faults/agent_host/outage_exceeds_memory_limit.py`.

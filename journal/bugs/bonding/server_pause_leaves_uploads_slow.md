@@ -36,5 +36,5 @@ before the pause, and delivery had not recovered when the traffic ended, 15 s af
 that are starved of CPU. Whether that CPU could carry this load after slower dials was not measured, so an overload that sustains itself is not ruled out.
 Gateway faults at 15 Gbit/s were not run again.
 
-**Test.** `tests/faults/server_pause_leaves_uploads_slow.py` is the second row. With
+**Test.** `tests/faults/bonding/server_pause_leaves_uploads_slow.py` is the second row. With
 three CPUs or fewer, the lab falls behind after the pause, and the script reports a failed set-up.

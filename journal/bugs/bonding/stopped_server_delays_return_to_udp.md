@@ -16,4 +16,4 @@ would never find UDP that works only at another one.
 **Cost.** A TCP channel whose name has several records of one family sends up to twice as many pings.
 
 **Tests.** `TcpChannelTest.UplinkPingsTheServerOfItsConnectionInEachRound` and
-`tests/faults/stopped_server_delays_return_to_udp.py`.
+`tests/faults/agent_host/stopped_server_delays_return_to_udp.py`.

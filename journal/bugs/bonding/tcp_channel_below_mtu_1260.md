@@ -10,4 +10,4 @@ binds the server too. A path MTU that fell to 576 under traffic delayed packets 
 **Cost.** Two server faults within 10 s have the same effect. The headers then take 9% of the channel instead of 4%, until it returns to UDP or
 the agent restarts.
 
-**Test.** `tests/faults/tcp_channel_stalls_below_mtu_1260.py`.
+**Test.** `tests/faults/bonding/tcp_channel_stalls_below_mtu_1260.py`.

@@ -19,4 +19,4 @@ over IPv6 had that priority already.
 **Not covered.** A qdisc or a switch that the operator configures to classify by DSCP. With TUN, the host forwards the packets like a
 router, and may reorder those of different code points.
 
-**Tests.** `GeneveLinkTest.KeepsTheOrderOfTrafficClassesInAQdiscWithBands`; `tests/faults/geneve_queue_reorders_traffic_classes.py`.
+**Tests.** `GeneveLinkTest.KeepsTheOrderOfTrafficClassesInAQdiscWithBands`; `tests/faults/core_port/geneve_queue_reorders_traffic_classes.py`.

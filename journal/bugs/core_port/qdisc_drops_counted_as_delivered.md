@@ -24,5 +24,5 @@ the gateway receives exactly the same in a run that drops one packet there and i
 one of them. More probes do not help, because a filter or a queue can drop the packet and pass every probe. Sending it again would
 duplicate it in the other run.
 
-**Tests.** `IpLinkTest.ReplacesAQdiscThatDropsAcceptedPackets`; `tests/faults/core_link_loss_counted_as_delivered.py`, expected to
+**Tests.** `IpLinkTest.ReplacesAQdiscThatDropsAcceptedPackets`; `tests/faults/counters/core_link_loss_counted_as_delivered.py`, expected to
 fail.

@@ -14,4 +14,4 @@ gateway has left the shard.
 **Cost.** One locked lookup for each address and new epoch.
 
 **Tests.** `EpochFenceTest.RestoresAnAddressThatABundleOfAnotherThreadHadMeanwhile`;
-`tests/faults/returned_address_loses_downstream.py`.
+`tests/faults/core_port/returned_address_loses_downstream.py`.

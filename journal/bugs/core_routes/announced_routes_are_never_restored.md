@@ -19,4 +19,4 @@ was disabled. They now warn, and try again every 5 s.
 **Cost.** Two more system calls per changed route. An operator can no longer withdraw the routes by setting the device down.
 
 **Tests.** `RouteAnnouncerTest.RestoresTheRoutesAfterAnOutsideChange`, `RouteAnnouncerTest.IgnoresTheRoutesOfOtherDevices`,
-`RouteAnnouncerTest.KeepsItsIpv4RouteWhileIpv6IsDisabled`; `tests/faults/announced_routes_are_never_restored.py`.
+`RouteAnnouncerTest.KeepsItsIpv4RouteWhileIpv6IsDisabled`; `tests/faults/core_routes/announced_routes_are_never_restored.py`.

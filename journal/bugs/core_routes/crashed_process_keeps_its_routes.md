@@ -13,5 +13,5 @@ device that is down. The hosts' existing `bird.conf` files need no change.
 
 **Cost.** None.
 
-**Tests.** `tests/faults/crashed_gateway_keeps_its_routes.py`, which forces that order with a real-time priority and failed in its
+**Tests.** `tests/faults/core_routes/crashed_gateway_keeps_its_routes.py`, which forces that order with a real-time priority and failed in its
 first round, and `RouteAnnouncerTest.Ipv4RoutesHaveANextHop`.

@@ -16,4 +16,4 @@ on every host.
 
 **Cost.** Shards without IPv6 prefixes move too. `GatewayStatus` has one more optional field.
 
-**Tests.** `ShardRoleTest.*Ipv6*`; `tests/faults/disabled_ipv6_stalls_held_shards.py`.
+**Tests.** `ShardRoleTest.*Ipv6*`; `tests/faults/core_routes/disabled_ipv6_stalls_held_shards.py`.

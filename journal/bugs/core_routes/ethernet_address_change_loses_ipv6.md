@@ -11,4 +11,4 @@ routers' IPv6 neighbour entry for the holder.
 
 It was not run with 15c68c6.
 
-**Test.** `tests/faults/ethernet_address_change_loses_ipv6.py`, which is expected to fail.
+**Test.** `tests/faults/core_routes/ethernet_address_change_loses_ipv6.py`, which is expected to fail.

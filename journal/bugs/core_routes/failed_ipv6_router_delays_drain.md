@@ -10,4 +10,4 @@ the listed address with the IPv4 peers of the sessions.
 
 **Fix.** A router that is listed by its IPv6 address is recognized by its Ethernet address. The delay is 0.11 s.
 
-**Test.** `tests/faults/failed_ipv6_router_delays_drain.py`. It is a long script, and the fix has no unit test.
+**Test.** `tests/faults/core_routes/failed_ipv6_router_delays_drain.py`. It is a long script, and the fix has no unit test.

@@ -12,5 +12,5 @@ connection. Every established session has received one, so a handover still wait
 
 **Cost.** None is known. Without BFD, the frozen router's session counts until its hold timer expires.
 
-**Tests.** `tests/faults/frozen_router_delays_drain.py`. `TcpPeersTest.ListsEstablishedConnectionsWithThePortAtEitherEnd` now expects each
+**Tests.** `tests/faults/core_routes/frozen_router_delays_drain.py`. `TcpPeersTest.ListsEstablishedConnectionsWithThePortAtEitherEnd` now expects each
 end only after it has received a byte.

@@ -15,4 +15,4 @@ returned through *any* router, while the router that carried its packets could s
 **Cost.** None.
 
 **Tests.** `PathMonitorTest.KeepsThePreviousAddressUntilTheRouterInUseHasTheNewRoute`,
-`tests/faults/gateway_restart_counts_delivered_packets_as_lost.py`.
+`tests/faults/counters/gateway_restart_counts_delivered_packets_as_lost.py`.

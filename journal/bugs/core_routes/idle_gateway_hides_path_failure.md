@@ -20,5 +20,5 @@ standby. A probe address for each gateway needs addresses that existing pools ma
 
 **Cost.** The Geneve and TUN ports also read the default route every 100 ms.
 
-**Tests.** `ShardLeaseTest.PathFailureOfAGatewayWithoutARoleLastsUntilItsDefaultRouteReturns`; `tests/faults/idle_gateway_hides_stopped_bird.py`;
-`tests/faults/idle_gateway_hides_broken_tunnel.py`, expected to fail.
+**Tests.** `ShardLeaseTest.PathFailureOfAGatewayWithoutARoleLastsUntilItsDefaultRouteReturns`; `tests/faults/core_routes/idle_gateway_hides_stopped_bird.py`;
+`tests/faults/core_port/idle_gateway_hides_broken_tunnel.py`, expected to fail.

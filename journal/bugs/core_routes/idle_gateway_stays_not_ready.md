@@ -10,4 +10,4 @@ core routes no address to it.
 **Cost.** A gateway without any role whose path is still broken shows as `ready`, as it already did after a restart.
 See [idle_gateway_hides_path_failure.md](idle_gateway_hides_path_failure.md).
 
-**Tests.** `ShardLeaseTest.PathFailureExpiresOnlyInAGatewayWithoutARole`; `tests/faults/idle_gateway_stays_not_ready.py`.
+**Tests.** `ShardLeaseTest.PathFailureExpiresOnlyInAGatewayWithoutARole`; `tests/faults/core_routes/idle_gateway_stays_not_ready.py`.

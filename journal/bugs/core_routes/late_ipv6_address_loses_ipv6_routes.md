@@ -15,5 +15,5 @@ assigns that address when the link comes up.
 running session keeps its global next hop until it restarts. A link that has no IPv6 address at all when its session starts, not even a
 link-local one, still has no next hop.
 
-**Tests.** `tests/faults/late_ipv6_address_loses_ipv6_routes.py`. `InitTest.UsesLinkLocalNextHopsInEverySession` replaces the test that
+**Tests.** `tests/faults/core_routes/late_ipv6_address_loses_ipv6_routes.py`. `InitTest.UsesLinkLocalNextHopsInEverySession` replaces the test that
 required global next hops on a shared network.

@@ -21,5 +21,5 @@ idle priority cut the test machine's steal time from 30% to 3%, but not its long
 **Cost.** Downstream packets wait for the last router. The stream format is unchanged.
 
 **Tests.** `ShardRoleTest.PreviousHolderForwardsUntilEveryRouterHasChangedItsRoute`, `ForwardingEndsIfARouterNeverChangesItsRoute` and
-`NewHolderDropsThePacketsOfAFlowThatReturnedToThePreviousHolder`. `tests/faults/late_router_drops_packets_in_drain.py` lost 395 packets
+`NewHolderDropsThePacketsOfAFlowThatReturnedToThePreviousHolder`. `tests/faults/core_routes/late_router_disturbs_drain.py late_router_drops_packets_in_drain` lost 395 packets
 before the fix, and none after it.

@@ -12,4 +12,4 @@ which ignores a router that returns no link probe. So the forwarding lasted unti
 **Cost.** None.
 
 **Tests.** `StaleRouterTest.ForwardingEndsOnceALateRouterWithASessionReturnsItsFirstProbe` and
-`tests/faults/late_router_stalls_downstream_after_undrain.py`.
+`tests/faults/core_routes/late_router_stalls_downstream_after_undrain.py`.

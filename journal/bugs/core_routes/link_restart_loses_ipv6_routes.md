@@ -9,4 +9,4 @@ the session started. A link with a global address that skips the detection had w
 
 **Fix and cost.** Those of [reboot_loses_ipv6_routes.md](reboot_loses_ipv6_routes.md).
 
-**Test.** `tests/faults/link_restart_loses_ipv6_routes.py`, which gained the same step.
+**Test.** `tests/faults/core_routes/link_restart_loses_ipv6_routes.py`, which gained the same step.

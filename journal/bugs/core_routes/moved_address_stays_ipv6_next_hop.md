@@ -11,4 +11,4 @@ It was not run with 15c68c6.
 
 **Fix.** [planned_next_hops.md](../../planned_next_hops.md)
 
-**Test.** `tests/faults/moved_address_stays_ipv6_next_hop.py`.
+**Test.** `tests/faults/core_routes/moved_address_stays_ipv6_next_hop.py`.

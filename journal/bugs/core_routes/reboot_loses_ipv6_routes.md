@@ -12,5 +12,5 @@ keeps them tentative for 1 to 2 s. Every test fixture had disabled it.
 **Cost.** An upgrade step. Those machines no longer detect a duplicate IPv6 address. The probes remain IPv4, so `status` stays healthy
 on a host that lacks the file.
 
-**Tests.** `InitTest.DisablesDuplicateAddressDetectionWhereBirdRuns`; `tests/faults/reboot_loses_ipv6_routes.py`. The tester's script
+**Tests.** `InitTest.DisablesDuplicateAddressDetectionWhereBirdRuns`; `tests/faults/core_routes/reboot_loses_ipv6_routes.py`. The tester's script
 gained one step: it loads the host's file after the kernel's default, as a boot does. With that step it still fails on the earlier programs.

@@ -20,4 +20,4 @@ first session, can have the wrong next hop. A host whose link-local address prec
 **Not covered.** The newest address stays if a router ignores echo requests to ff02::1, if the host's firewall drops the replies, or if the
 sessions use another port than 179.
 
-**Tests.** `tests/faults/restart_with_second_global_address_loses_ipv6.py`; `NextHopSelectorTest.SelectsTheAddressInTheRoutersPrefix`.
+**Tests.** `tests/faults/core_routes/missing_link_local_address_loses_ipv6.py restart_with_second_global_address_loses_ipv6`; `NextHopSelectorTest.SelectsTheAddressInTheRoutersPrefix`.

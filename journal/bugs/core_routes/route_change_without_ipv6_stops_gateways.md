@@ -11,4 +11,4 @@
 **Cost.** A server without IPv6 continues with IPv4, and only logs a warning.
 
 **Tests.** `RouteAnnouncerTest.ChangesRoutesAndReportsTheFaultWhileIpv6IsDisabled`;
-`tests/faults/route_change_without_ipv6_stops_gateways.py`.
+`tests/faults/core_routes/route_change_without_ipv6_stops_gateways.py`.

@@ -17,4 +17,4 @@ route for the same prefix now wins. If both uplinks fail within one scan, packet
 **Not fixed.** Packets on the wire, those that a router sends before its driver reports the carrier, and all of them while no router has
 an uplink. They have reached the core, and the gateway cannot see their loss (`qdisc_drops_counted_as_delivered.md`).
 
-**Tests.** `tests/faults/router_carrier_loss_acknowledges_lost_packets.py`, `InitTest.RoutersInstallEachOthersDefaultRouteInAdvance`.
+**Tests.** `tests/faults/counters/router_carrier_loss_acknowledges_lost_packets.py`, `InitTest.RoutersInstallEachOthersDefaultRouteInAdvance`.

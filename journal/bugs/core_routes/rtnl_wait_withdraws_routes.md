@@ -11,5 +11,5 @@ daemon gets another 100 ms for its heartbeat.
 
 **Cost.** While the lock is contended, the routes of a daemon that really hangs stay for one more wait and 100 ms.
 
-**Test.** `tests/faults/rtnl_wait_withdraws_routes.py` lost 57 packets before the fix, and none after it. It stalls the route changes of
-every namespace, so it runs alone, and `make test` leaves it out.
+**Test.** `tests/faults/core_routes/rtnl_wait_withdraws_routes.py` lost 57 packets before the fix, and none after it. It stalls the route changes of
+every namespace, so it runs alone.

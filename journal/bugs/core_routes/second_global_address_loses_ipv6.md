@@ -13,4 +13,4 @@ of its shards was dropped, and `status` was healthy. 15c68c6 lost none.
 
 **Fixed later.** [A restart](restart_with_second_global_address_loses_ipv6.md) selected the newest address.
 
-**Tests.** `tests/faults/second_global_address_loses_ipv6.py`; `RouteAnnouncerTest.Ipv6RoutesHaveAGlobalSourceOnlyWithoutALinkLocalAddress`.
+**Tests.** `tests/faults/core_routes/missing_link_local_address_loses_ipv6.py second_global_address_loses_ipv6`; `RouteAnnouncerTest.Ipv6RoutesHaveAGlobalSourceOnlyWithoutALinkLocalAddress`.

@@ -15,4 +15,4 @@ IPv6 prefix. BIRD replaces any link-local value with the link's own link-local a
 **Cost.** Another router must accept a next hop without a global address. The probes remain IPv4, so `status` does not show a router
 that rejects IPv6 routes.
 
-**Tests.** `InitTest.UsesLinkLocalNextHopsInEverySession`; `tests/faults/separate_links_lose_ipv6.py`.
+**Tests.** `InitTest.UsesLinkLocalNextHopsInEverySession`; `tests/faults/core_routes/separate_links_lose_ipv6.py`.

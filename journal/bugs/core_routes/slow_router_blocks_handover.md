@@ -12,4 +12,4 @@ path, so two candidates replace each other for as long as the drain lasts.
 
 **Cost.** A drain can need 1 s longer to replace a standby without a path.
 
-**Tests.** `ShardLeaseTest.DrainingHolderWaitsForASlowRouteOfItsStandby`; `tests/faults/slow_router_blocks_handover.py`.
+**Tests.** `ShardLeaseTest.DrainingHolderWaitsForASlowRouteOfItsStandby`; `tests/faults/core_routes/slow_router_loses_packets_in_shutdown.py slow_router_blocks_handover`.

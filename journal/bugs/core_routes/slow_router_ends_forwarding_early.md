@@ -20,4 +20,4 @@ confirms no revision of the record, so the wire format is unchanged.
 **Not covered.** A thread that loses and regains one shard's probe address while it keeps another's does not wait.
 
 **Tests.** `ShardLeaseTest.PlannedHandoverWaits*`, `ShardLeaseTest.HolderWithoutAPathDoesNotWaitForTheStandbysWithdrawal`;
-`tests/faults/slow_router_ends_forwarding_early.py`.
+`tests/faults/core_routes/slow_router_loses_packets_in_shutdown.py slow_router_ends_forwarding_early`.

@@ -1,14 +1,12 @@
-# A takeover on a busy host counts filtered packets as delivered
-
-This bug is open.
+# A takeover on a busy host counted filtered packets as delivered
 
 **Found by** CI at 2202462. In the third round of `restart_acknowledges_lost_packets`, two packets counted as delivered and did not arrive.
-The routers' reverse path check dropped four packets in that round. Runs with few other tests on the machine have not shown it.
+The routers' reverse path check dropped four packets in that round. Runs with few other tests on the machine did not show it.
 
-**Cause.** Inferred from the code. A source probe passes a loose check on any route, also that of the crashed holder. If that route's
-withdrawal is late and the successor's announcement is later still, the router has no route for a moment after the probe has returned.
+**Cause.** Inferred from the code. A source probe passed a loose check on any route, also that of the crashed holder. If that route's
+withdrawal was late and the successor's announcement later still, the router had no route for a moment after the probe had returned.
 
-**No fix was tried.** A probe's source does not show which gateway's route the router has. The generated router files turn the check off.
+**Fix.** A successor now probes an address of each prefix (`PrefixProbes`), and only its own route returns such a probe. See
+[path_states.md](../../path_states.md). The generated router files also turn the check off.
 
-**Test.** `tests/faults/restart_acknowledges_lost_packets.py` accepts both results, and is in `long_scripts.txt`. With `--single` or
-`--control` it must pass.
+**Test.** `tests/faults/counters/restart_acknowledges_lost_packets.py`, with eight rounds in `make test`.

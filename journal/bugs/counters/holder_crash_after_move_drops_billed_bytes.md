@@ -13,4 +13,4 @@ the bytes of earlier terms in its copy. A server of an earlier release ignores t
 
 **Cost.** One record for each late checkpoint. The bytes are still lost if the holder crashes before that record has left it.
 
-**Tests.** `FinalBytesTest`; `tests/faults/holder_crash_after_move_drops_billed_bytes.py`.
+**Tests.** `FinalBytesTest`; `tests/faults/counters/holder_crash_after_move_drops_billed_bytes.py`.

@@ -12,4 +12,4 @@ cannot take the bytes from the previous owner, and the previous holder reports n
 script passed, but in 4 of 9 pauses a site was billed 30 to 48 kB more than it had received. It is not known whether the change caused
 that excess, so it was not merged.
 
-**Test.** `tests/faults/host_pause_drops_billed_bytes.py`, which is expected to fail.
+**Test.** `tests/faults/counters/host_pause_drops_billed_bytes.py`, which is expected to fail.

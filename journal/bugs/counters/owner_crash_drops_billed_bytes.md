@@ -18,8 +18,8 @@ sends its datagrams. The gateway still derives the flood limit from at least 400
 with the owner, the standby's copy is up to 500 ms old. Closing both needs the standby's acknowledgement before each packet leaves,
 which would stop the downstream whenever a gateway is silent. That was not built.
 
-**Tests.** `SubscriberLifeCycle.GatewayHasBilledEachPacketBeforeTheSiteReceivesIt`, `tests/faults/owner_crash_drops_billed_bytes.py`.
-`tests/faults/owner_and_holder_crash_drops_billed_bytes.py` is expected to fail.
+**Tests.** `SubscriberLifeCycle.GatewayHasBilledEachPacketBeforeTheSiteReceivesIt`, `tests/faults/counters/owner_crash_drops_billed_bytes.py`.
+`tests/faults/counters/owner_and_holder_crash_drops_billed_bytes.py` is expected to fail.
 
 **Cost.** One small trunk record for each bundle and iteration with downstream packets; no format changes. On an idle 32-vCPU EPYC,
 `stackbond-lab run efficiency.toml` gave 1.40 Gbit per CPU-second at ca14368 (1.36 to 1.48) and at 15c68c6 (1.33 to 1.55), in three alternating runs.

@@ -24,4 +24,4 @@ seconds later, after the next handover, and they were counted again.
 
 **Tests.** `BundleAccountTest.CountsNoPacketTwiceAfterTheLossOfHolderAndOwner`,
 `BundleAccountTest.HeldPacketsOfAReplicaMayHaveReachedTheOwner`, `OneWayPartitionTest` under the stricter checker,
-`tests/faults/host_failure_counts_packets_twice.py`, `tests/faults/lossy_gateway_counts_packets_twice.py`.
+`tests/faults/counters/host_failure_counts_packets_twice.py`, `tests/faults/counters/lossy_gateway_counts_packets_twice.py`.

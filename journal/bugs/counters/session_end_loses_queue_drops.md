@@ -9,4 +9,4 @@
 **Fix.** It sends one if any count has changed, as it does periodically.
 
 **Tests.** `GatewayCountersTest.EndOfASessionWithoutDownstreamTrafficSavesTheSitesQueueDrops`,
-`tests/faults/agent_restart_loses_queue_drops.py`.
+`tests/faults/counters/agent_restart_loses_queue_drops.py`.

@@ -17,4 +17,4 @@ would list outages for drains.
 **Cost.** The outage of a delayed handover starts up to about 200 ms before the loss. A delayed drain can list an outage without loss.
 No format changes, and the fix also works with a holder of the previous release.
 
-**Tests.** `OutageStartTest.PrecedesTheFailureAlthoughTheHandoverArrivesLate`; `tests/faults/short_link_failure_lists_outage_late.py`.
+**Tests.** `OutageStartTest.PrecedesTheFailureAlthoughTheHandoverArrivesLate`; `tests/faults/counters/short_link_failure_lists_outage_late.py`.

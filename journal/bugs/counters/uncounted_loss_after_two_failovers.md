@@ -19,4 +19,4 @@ ledger's checkpoint has three new optional fields for it. A stopping gateway wai
 without a new stream version, which would end rolling upgrades. A gateway that is killed while cut off destroys the only copy of
 its counts. In both cases `show bundle` lists an outage that covers the packets.
 
-**Tests.** `GatewayCountersTest.*`, `tests/faults/double_failover_loses_uncounted_packets.py`.
+**Tests.** `GatewayCountersTest.*`, `tests/faults/counters/double_failover_loses_uncounted_packets.py`.

@@ -11,4 +11,4 @@ that event states their number. `O_NONBLOCK` was no option, because other proces
 
 **Cost.** One thread per daemon. A crash can lose the latest lines, so the caller waits up to 2 ms for an error's line.
 
-**Tests.** `Logging.CountsWhatItSuppressedWhileTheReaderDoesNotRead`, `tests/faults/blocked_log_hangs_server.py`.
+**Tests.** `Logging.CountsWhatItSuppressedWhileTheReaderDoesNotRead`, `tests/faults/daemon/blocked_log_hangs_server.py`.

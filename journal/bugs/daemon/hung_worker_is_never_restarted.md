@@ -12,4 +12,4 @@ the ledger client, the metrics and the log are not checked.
 
 **Cost.** The idle TCP listener wakes four times per second.
 
-**Tests.** `tests/faults/hung_worker_is_never_restarted.py`.
+**Tests.** `tests/faults/daemon/hung_worker_is_never_restarted.py`.

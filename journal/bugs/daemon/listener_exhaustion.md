@@ -12,5 +12,5 @@ response larger than the socket's buffer. The limits for unauthenticated connect
 spends at most an eighth of `RLIMIT_NOFILE` on unauthenticated peers. A configuration file that cannot be read for lack of
 descriptors or memory is no longer reported as bad input.
 
-**Tests.** `HttpServerTest.IgnoresRanges`, `tests/faults/unread_responses_block_health_checks.py`,
-`tests/faults/idle_connections_exhaust_descriptors.py`.
+**Tests.** `HttpServerTest.IgnoresRanges`, `tests/faults/daemon/unread_responses_block_health_checks.py`,
+`tests/faults/daemon/idle_connections_exhaust_descriptors.py`.

@@ -9,4 +9,4 @@ use", and the rest of the valid file was not applied.
 
 **Fix.** On the same port the old listener closes first. It is opened again if the new address fails.
 
-**Test.** `tests/faults/reload_rejects_wildcard_monitoring_address.py`.
+**Test.** `tests/faults/daemon/reload_rejects_wildcard_monitoring_address.py`.

@@ -9,4 +9,4 @@ status.
 
 **Fix.** All such messages go through `print_to_standard_error`, which ignores the error.
 
-**Test.** `tests/faults/unwritable_standard_error_aborts.py`.
+**Test.** `tests/faults/daemon/unwritable_standard_error_aborts.py`.

@@ -7,6 +7,6 @@ Found by a model that wrote none of the code, in the fix of [damaged_ledger_data
 **Fix.** A member that is behind waits until it has applied the log up to its peers' commit index. If it then still lacks the revision
 of a majority, its database is damaged. A member that does not catch up within 1 s is not confirmed, and compares again.
 
-**Tests.** `tests/faults/damaged_applied_index_hangs_clients.py`.
+**Tests.** `tests/faults/ledger_members/damaged_applied_index_hangs_clients.py`.
 
 **Limit.** If all members restart and this one compares before the first new write, only the next hourly comparison finds it.

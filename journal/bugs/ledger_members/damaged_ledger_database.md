@@ -10,7 +10,7 @@ subscriber's address.
 **Fix.** The member first runs on the staging port and compares `HashKV` with its peers, and again every hour. It
 catches up if a majority has another hash. etcd's own checks would stop healthy members too.
 
-**Tests.** `tests/faults/damaged_database_votes.py`.
+**Tests.** `tests/faults/ledger_members/damaged_database_votes.py`.
 
 **Cost and limits.** etcd starts twice when a member returns, and takes part in Raft during the comparison. Damage while
 it runs is served until the next comparison. Without a majority, nothing identifies the damaged copy.

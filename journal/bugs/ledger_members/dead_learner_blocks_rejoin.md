@@ -10,6 +10,6 @@ so the next failure would have cost it.
 **Fix.** A member that must rejoin removes a learner whose supervisor has not reported a running etcd for 10 s. That changes no quorum.
 The removed one keeps its admission, and adds itself again when it returns.
 
-**Test.** `tests/faults/dead_learner_blocks_rejoin.py`.
+**Test.** `tests/faults/ledger_members/dead_learner_blocks_rejoin.py`.
 
 **Cost.** A learner that is only cut off from that member copies the data again.

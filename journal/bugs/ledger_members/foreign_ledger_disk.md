@@ -12,7 +12,7 @@ no checksum.
 Otherwise it waits in the state `conflict`. The state file has a CRC-32, and archives get unique names. One witness
 still suffices against a rolled-back disk.
 
-**Tests.** `tests/faults/foreign_disk_replaces_ledger.py`, `damaged_state_file_erases_ledger.py`,
+**Tests.** `tests/faults/ledger_members/foreign_disk_replaces_ledger.py`, `damaged_state_file_erases_ledger.py`,
 `tests/setup/start_decision_test.cpp` and `member_disk_test.cpp`.
 
 **Cost and limits.** One additional field; files without it still open. A foreign disk can block a restart until the

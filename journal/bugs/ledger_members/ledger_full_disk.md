@@ -8,6 +8,6 @@ Found by a model that wrote none of the code.
 
 **Fix.** The supervisor stops etcd, shows `etcd_failing` with the cause, and retries.
 
-**Tests.** `tests/faults/full_disk_crashes_supervisor.py`.
+**Tests.** `tests/faults/ledger_members/full_disk_crashes_supervisor.py`.
 
 **Cost and limits.** None.

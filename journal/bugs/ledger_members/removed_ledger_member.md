@@ -9,6 +9,6 @@ Found by a model that wrote none of the code.
 **Fix.** `ledger remove-member` records the removal in the ledger, and the member stays in the state `removed` until
 `ledger add-member`. `ledger status` warns of members that the configuration lacks.
 
-**Tests.** `tests/faults/removed_member_rejoins.py`.
+**Tests.** `tests/faults/ledger_members/replaced_member_returns.py removed_member_rejoins`.
 
 **Cost and limits.** Reusing a removed member's address needs one more command.

@@ -8,6 +8,6 @@
 
 **Fix.** Before it discards its data, the supervisor writes their state to `discarded.state`. The admission check reads that file.
 
-**Test.** `tests/faults/removed_member_joins_restored_ledger.py`.
+**Test.** `tests/faults/ledger_members/replaced_member_returns.py removed_member_joins_restored_ledger`.
 
 **Cost.** One more small file in the data directory, which earlier releases ignore.

@@ -8,4 +8,4 @@
 
 **Fix.** The command also accepts an endpoint that only has an admission record. It can thus be repeated.
 
-**Tests.** `Installation.LedgerMemberTest`, `tests/faults/replaced_learner_rejoins.py`.
+**Tests.** `Installation.LedgerMemberTest`, `tests/faults/ledger_members/replaced_learner_rejoins.py`.

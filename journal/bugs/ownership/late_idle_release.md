@@ -11,4 +11,4 @@ that of any released bundle. Taking the bundle back after the release would have
 
 **Cost.** A second commit for each idle release.
 
-**Tests.** The `Releasing` transcripts, `tests/faults/late_idle_release_drops_live_bundle.py`.
+**Tests.** The `Releasing` transcripts, `tests/faults/ownership/late_idle_release_drops_live_bundle.py`.

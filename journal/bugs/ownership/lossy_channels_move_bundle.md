@@ -15,4 +15,4 @@ counted as about one probe per channel. Its probes are now 6 ms apart. Five runs
 **Cost.** 32 to 96 small datagrams per reported stall, and up to 500 ms more before a move after recent loss. The test stays statistical: a dead owner
 and a run of losses look alike for any finite time. At 70% loss each burst makes a wrong move 20 times rarer. Older agents are unchanged.
 
-**Tests.** `LossyStallTest`, `tests/faults/lossy_site_channels_move_bundle.py`.
+**Tests.** `LossyStallTest`, `tests/faults/ownership/lossy_site_channels_move_bundle.py`.

@@ -27,6 +27,6 @@ The current agent had none in any of these.
 servers, an earlier agent's report then looks like that about an owner that the site cannot reach. Waiting for more reports would use up
 the 2 s in which such an owner must be replaced.
 
-**Tests.** `OwnerReceiptTest.HeavyRandomLossRarelyCausesAReportableStall`; `tests/faults/lossy_site_channels_move_bundle.py --release-agent`.
-The fault is in a released program, so it is a boundary. `tests/faults/loss_bursts_move_bundle_of_earlier_agent.py` asserts that the counters equal the
+**Tests.** `OwnerReceiptTest.HeavyRandomLossRarelyCausesAReportableStall`; `tests/faults/ownership/lossy_site_channels_move_bundle.py --release-agent`.
+The fault is in a released program, so it is a boundary. `tests/faults/ownership/loss_bursts_move_bundle_of_earlier_agent.py` asserts that the counters equal the
 loss of each flow, and that each move is listed. One run had 5 moves.

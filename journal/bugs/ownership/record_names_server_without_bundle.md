@@ -12,4 +12,4 @@ A coordinator marks each request that it sends to the recorded owner. If that se
 
 **Cost.** One field in `SiteRequest`, which older servers ignore.
 
-**Tests.** The `Fenced` transcripts, `tests/faults/agent_restart_in_stall_leaves_bundle_unowned.py`.
+**Tests.** The `Fenced` transcripts, `tests/faults/ownership/agent_restart_in_stall_leaves_bundle_unowned.py`.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code.
 
 **Fix.** A missing record counts as an eviction once the directory has reached the registration's revision.
 
-**Tests.** `tests/faults/removed_server_never_registers_again.py`.
+**Tests.** `tests/faults/ownership/removed_server_never_registers_again.py`.
 
 **Cost and limits.** None.

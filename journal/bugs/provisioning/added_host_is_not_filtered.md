@@ -10,4 +10,4 @@ beyond the routers.
 **Fix.** The procedure loads `filter.nft`, which replaces the table atomically, before the host starts. A filter that covers future
 hosts is not possible without `private_prefixes`: the plan has no netmask, and a guessed one would admit foreign neighbours.
 
-**Tests.** `tests/faults/added_host_is_not_filtered.py`. `tests/installation/gateway_test.py` runs the procedure under traffic.
+**Tests.** `tests/faults/daemon/added_host_is_not_filtered.py`. `tests/installation/gateway_test.py` runs the procedure under traffic.

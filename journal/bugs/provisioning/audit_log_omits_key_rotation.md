@@ -8,4 +8,4 @@ Found by a model that wrote none of the code.
 
 **Fix.** That commit includes the audit record.
 
-**Tests.** `tests/faults/audit_log_omits_completed_key_rotation.py`.
+**Tests.** `tests/faults/keys/audit_log_omits_completed_key_rotation.py`.

@@ -9,4 +9,4 @@ were in the ledger and not yet in a status.
 
 **Fix.** The check runs inside `commit_drain`, and skips each gateway that has a drain key. It costs two more reads.
 
-**Test.** `tests/faults/concurrent_gateway_drains_end_failover.py`.
+**Test.** `tests/faults/shard_roles/concurrent_gateway_drains_end_failover.py`.

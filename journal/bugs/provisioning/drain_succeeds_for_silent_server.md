@@ -11,4 +11,4 @@ the drain and reports `draining`.
 
 **Cost.** A crashed process needs `--force` until the others have replaced it.
 
-**Test.** `tests/faults/drain_succeeds_for_silent_server.py`.
+**Test.** `tests/faults/ownership/drain_succeeds_for_silent_server.py`.

@@ -15,4 +15,4 @@ single server with a wrong clock would then prevent every snapshot.
 **Cost.** Two fields in `UsageSnapshot`, which earlier releases ignore. A silent server delays a snapshot by the query's timeout.
 
 **Tests.** `UsageSnapshotTest.ReplacesTheSnapshotOfAClockThatIsAhead` and the three after it,
-`tests/faults/early_usage_snapshot_falsifies_bill.py`.
+`tests/faults/provisioning/early_usage_snapshot_falsifies_bill.py`.

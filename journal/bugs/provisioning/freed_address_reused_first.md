@@ -9,5 +9,5 @@ Found by a model that wrote none of the code.
 **Fix.** The allocator skips an address that has a history. When no other is left, it searches the half of the free addresses that were
 freed first, then half of the rest. That costs one more read for an allocation. An address whose history was pruned counts as unused.
 
-**Tests.** `HistoryTest.GivesOutUnusedAddressesFirstAndThenTheOneThatWasFreedFirst`, `tests/faults/freed_address_is_given_out_first.py`,
-`tests/faults/restore_gives_freed_address_first.py`.
+**Tests.** `HistoryTest.GivesOutUnusedAddressesFirstAndThenTheOneThatWasFreedFirst`, `tests/faults/provisioning/freed_address_is_given_out_first.py`,
+`tests/faults/restore/restore_gives_freed_address_first.py`.

@@ -9,4 +9,4 @@ Found by a model that wrote none of the code.
 **Fix.** Among records with one name, `drain` and `undrain` take the one that runs, and fail unless there is exactly one. `gateway remove`
 and `server remove` take one that does not run. An answer counts only if it has the record's id, because the replacement may have the same address.
 
-**Tests.** `tests/faults/gateway_drain_reports_success_for_old_record.py`, `Provisioning.RemovesTheEvictedRecordOfAServerThatHasANewId`.
+**Tests.** `tests/faults/shard_roles/gateway_drain_reports_success_for_old_record.py`, `Provisioning.RemovesTheEvictedRecordOfAServerThatHasANewId`.

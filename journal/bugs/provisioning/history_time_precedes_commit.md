@@ -11,4 +11,4 @@ a second, and otherwise stores its end. An event is uncertain within its window.
 abandoned window. Confirming each event instead would double an import's writes; this costs two commits for up to 2,048 subscribers. A stored
 window is one small key. The audit log keeps the time of the attempt.
 
-**Tests.** `HistoryTest.BoundsTheTimeOfACommitThatTheLedgerDelays`, `tests/faults/history_dates_change_before_its_commit.py`.
+**Tests.** `HistoryTest.BoundsTheTimeOfACommitThatTheLedgerDelays`, `tests/faults/provisioning/history_dates_change_before_its_commit.py`.

@@ -14,4 +14,4 @@ same loop. The cost is one read for each conflict.
 Not changed: a command that has timed out may still apply later. [An import that met a conflict](import_stopped_by_conflict.md) has its own entry.
 etcd bounds a transaction's size, so a large import cannot be one.
 
-**Tests.** `Provisioning.LostResponseDoesNotReviveASubscriberThatWasRemovedSince`, `tests/faults/import_revives_removed_subscriber.py`.
+**Tests.** `Provisioning.LostResponseDoesNotReviveASubscriberThatWasRemovedSince`, `tests/faults/provisioning/import_revives_removed_subscriber.py`.

@@ -1,6 +1,6 @@
 # A group key change ended sessions later
 
-**Found by** a model that wrote none of the code, with `tests/faults/group_key_change_ends_sessions.py`,
+**Found by** a model that wrote none of the code, with `tests/faults/keys/group_key_change_ends_sessions.py`,
 `key_change_ends_sessions_later.py` and `web_keeps_old_group_key.py`.
 
 **Symptom.** After the documented key change, a site's next outage of a few seconds ended its session in up to a quarter of the cases.

@@ -9,4 +9,4 @@ absent next key equalled the absent current key.
 
 **Fix.** Every record without a key takes the given one. The token stays valid, as it does for any subscriber with a key.
 
-**Tests.** `Provisioning.StoresTheFirstKeyOfAnExistingSubscriber`, `tests/faults/key_of_unenrolled_subscriber_is_ignored.py`.
+**Tests.** `Provisioning.StoresTheFirstKeyOfAnExistingSubscriber`, `tests/faults/keys/key_of_unenrolled_subscriber_is_ignored.py`.

@@ -15,4 +15,4 @@ of those answers are provable.
 
 **Limit.** A record that an earlier version has pruned does not return.
 
-**Tests.** `HistoryTest.NeverPrunesTheRecordOfARestore`, `tests/faults/prune_makes_restore_gap_certain.py`.
+**Tests.** `HistoryTest.NeverPrunesTheRecordOfARestore`, `tests/faults/restore/prune_makes_restore_gap_certain.py`.

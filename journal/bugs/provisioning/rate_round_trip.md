@@ -9,4 +9,4 @@ shared its parser with the CSV cell, which may be empty.
 
 **Fix.** Such a rate is exported as `2048k`, which a spreadsheet leaves alone. The table prints the exact value. An empty option is an error.
 
-**Tests.** `AuthorizationTest.TheEndOfACoaRestoresOnlyWhatItHasReplacedWithoutAnAnswer`, `tests/faults/export_with_radius_rate_fails_import.py`.
+**Tests.** `AuthorizationTest.TheEndOfACoaRestoresOnlyWhatItHasReplacedWithoutAnAnswer`, `tests/faults/provisioning/export_with_radius_rate_fails_import.py`.

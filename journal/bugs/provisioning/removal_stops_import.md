@@ -9,4 +9,4 @@ would have added the subscriber again.
 
 **Fix.** It counts as applied whenever its subscriber existed at the import's previous attempt.
 
-**Tests.** `Provisioning.ARemovalDoesNotMakeAnImportFailAfterItsFirstRow`, `tests/faults/removal_stops_import_halfway.py`.
+**Tests.** `Provisioning.ARemovalDoesNotMakeAnImportFailAfterItsFirstRow`, `tests/faults/provisioning/removal_stops_import_halfway.py`.

@@ -9,4 +9,4 @@ Found by a model that wrote none of the code.
 **Fix.** The retention applies only to the older, monthly snapshots. Usage totals thus outlive a retention below 62 days; they
 contain no address.
 
-**Tests.** `UsageSnapshotTest.KeepsTheDailySnapshotsUnderAShortRetention`, `tests/faults/short_retention_deletes_billing_snapshots.py`.
+**Tests.** `UsageSnapshotTest.KeepsTheDailySnapshotsUnderAShortRetention`, `tests/faults/provisioning/short_retention_deletes_billing_snapshots.py`.

@@ -12,4 +12,4 @@ unusable answer by bisection.
 time. The condition on the lock still gives the safety. More than 32 new prefixes are checked with one read. `apply_changes` reports each
 unusable answer and applies the others.
 
-**Tests.** `Provisioning.WaitsForAProcessThatHasLostTheRouteLockBefore`, `tests/faults/import_with_routed_prefixes_never_ends.py`.
+**Tests.** `Provisioning.WaitsForAProcessThatHasLostTheRouteLockBefore`, `tests/faults/provisioning/import_with_routed_prefixes_never_ends.py`.

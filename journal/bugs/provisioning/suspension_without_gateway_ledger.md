@@ -1,6 +1,6 @@
 # A suspension did nothing while the gateway lacked the ledger
 
-**Found by** a model that wrote none of the code, with `tests/faults/suspension_ignored_while_gateway_lacks_ledger.py`.
+**Found by** a model that wrote none of the code, with `tests/faults/provisioning/suspension_ignored_while_gateway_lacks_ledger.py`.
 
 **Symptom.** With the ledger's port blocked at one gateway, `suspend`, `remove` and `--revoke` succeeded, and the three sites still
 had service 79 s later.

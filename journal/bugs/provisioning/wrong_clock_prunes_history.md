@@ -13,4 +13,4 @@ given. A bound per run alone was rejected: an hourly timer would still delete ev
 **Cost.** One status query per server and run, and a new status field. A group with one server's host needs one manual run
 after a pause of over a week. There, a wrong clock still deletes up to 7 days early, and the very first run has nothing to compare with.
 
-**Tests.** `HistoryTest.PrunesNothingByOneClockThatIsAhead`, `tests/faults/wrong_clock_prunes_history.py`.
+**Tests.** `HistoryTest.PrunesNothingByOneClockThatIsAhead`, `tests/faults/provisioning/wrong_clock_prunes_history.py`.

@@ -17,4 +17,4 @@ one, it asserted this bug.
 that was in effect while it ran.
 
 **Tests.** `AccountingTest.EachSessionKeepsTheClassOfItsOwnAnswerDuringAnAccountingOutage` and
-`tests/faults/accounting_outage_replaces_class_of_ended_sessions.py`.
+`tests/faults/radius/ended_session_has_wrong_class.py accounting_outage_replaces_class_of_ended_sessions`.

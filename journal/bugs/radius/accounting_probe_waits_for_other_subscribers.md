@@ -14,4 +14,4 @@ not block the others.
 **Cost.** None beyond that of the earlier fix: one Start every 30 s can precede its answer.
 
 **Tests.** `AuthorizationTest.AnyUnansweredRequestReleasesTheBlockedStartsInRotation` and
-`tests/faults/accounting_probe_waits_for_other_subscribers.py`.
+`tests/faults/radius/accounting_probe_waits_for_other_subscribers.py`.

@@ -11,4 +11,4 @@ in memory.
 sends can still delay a datagram, as the network can; RADIUS has no fencing.
 
 **Tests.** `LeaderLease.ReportsALossAlthoughTheSuccessorHasReleasedIt` and
-`tests/faults/former_leader_reports_lower_figures.py`.
+`tests/faults/radius/former_leader_reports_lower_figures.py`.

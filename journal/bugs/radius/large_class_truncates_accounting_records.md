@@ -12,4 +12,4 @@ server may derive the session's identity from them.
 **Cost.** The values beyond about 3,900 bytes are not reported. No RADIUS packet can hold them.
 
 **Tests.** `AccountingTest.EveryRecordOfASessionHasTheClassesThatFitIntoItsStop` and
-`tests/faults/large_class_truncates_accounting_records.py`.
+`tests/faults/radius/large_class_truncates_accounting_records.py`.

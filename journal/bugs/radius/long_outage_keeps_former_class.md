@@ -15,4 +15,4 @@ subscriber's records get no response. That script requires the Start within 90 s
   session never ends, and counts against `Simultaneous-Use`.
 - Ending the session at the first answer, and starting another with the new `Class`. The first one still has the former `Class`.
 
-**Test.** `tests/faults/long_outage_keeps_former_class.py` is expected to fail.
+**Test.** `tests/faults/radius/long_outage_keeps_former_class.py` is expected to fail.

@@ -14,4 +14,4 @@ That alone would have billed the rest of the outage as session time.
 **Cost.** None. A merged session still includes the time between its parts.
 
 **Tests.** `AccountingTest.AMergedSessionEndsWhenItsSiteDisconnects`, `AccountingTest.MergesSessionsDuringALongOutage` and
-`tests/faults/merged_session_stays_open.py`.
+`tests/faults/radius/merged_session_stays_open.py`.

@@ -19,4 +19,4 @@ does not clear the field. If its Start arrives and the response is lost, the nex
 
 **Tests.** `AccountingTest.ANewLeaderGivesTheNextClassToTheSessionsWithoutAnAnswer`,
 `AccountingTest.SendsAWaitingStartAfterTheRemovalOfTheAuthorizationServers` and
-`tests/faults/new_leader_keeps_former_class_of_ended_session.py`.
+`tests/faults/radius/ended_session_has_wrong_class.py new_leader_keeps_former_class_of_ended_session`.

@@ -9,4 +9,4 @@ Found by a model that wrote none of the code.
 **Fix.** The exchange runs on another thread. A response acknowledges only the state that its request had, so that of an
 Interim-Update does not delete a session that has stopped since. It costs one thread start per batch.
 
-**Tests.** `AccountingTest.RecordsSessionsWhileAnExchangeBlocks` and `tests/faults/outage_loses_sessions.py`.
+**Tests.** `AccountingTest.RecordsSessionsWhileAnExchangeBlocks` and `tests/faults/radius/outage_loses_sessions.py`.

@@ -15,4 +15,4 @@ because no monotonic clock spans that interval.
 **Cost.** Each instance queries the servers every 5 s, and `radius status` once. A leader of an earlier release ignores `clock_offset`.
 
 **Tests.** `AccountingTest.AStepOfTheClockChangesNeitherTheDurationNorTheTimeOfTheStop`, `RadiusStatus.JudgesInstancesByTheClocksOfTheServers`,
-`tests/faults/clock_step_falsifies_session_time.py`, `tests/faults/clock_offset_falsifies_radius_status.py`.
+`tests/faults/radius/clock_step_falsifies_session_time.py`, `tests/faults/radius/clock_offset_falsifies_radius_status.py`.

@@ -15,4 +15,4 @@ More confirmations only move the limit.
 treats as an outage. An existing server needs that command too.
 
 **Tests.** `tests/faults/long_database_outage_suspends_subscribers.py` passes with the guide's set-up.
-`tests/faults/rejecting_server_suspends_in_database_outage.py` is expected to fail.
+`tests/faults/radius/rejecting_server_suspends_in_database_outage.py` is expected to fail.

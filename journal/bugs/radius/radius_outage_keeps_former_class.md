@@ -14,4 +14,4 @@ write each waiting session to the ledger every second of the outage.
 **Limits.** A server may derive a session's identity from `Class`. So it stays if the Start may have been sent: as a probe, before the first
 timeout, or by an earlier leader. It also stays if the new answer has no `Class`, as a rejection has none.
 
-**Tests.** `AccountingTest.TakesTheClassOfTheAnswerAfterAnOutageOnlyIfTheStartIsUnsent` and `tests/faults/radius_outage_keeps_former_class.py`.
+**Tests.** `AccountingTest.TakesTheClassOfTheAnswerAfterAnOutageOnlyIfTheStartIsUnsent` and `tests/faults/radius/radius_outage_keeps_former_class.py`.

@@ -11,4 +11,4 @@
 **Fix and cost.** Those of [readded_start_precedes_stop_after_outage.md](readded_start_precedes_stop_after_outage.md).
 
 **Tests.** `AccountingTest.AReaddedSubscriberWithoutAnAnswerSendsNoStartDuringAnOutage` and
-`tests/faults/readded_session_lacks_class_after_outage.py`.
+`tests/faults/radius/readded_session_lacks_class_after_outage.py`.

@@ -13,4 +13,4 @@ waited 20 s for `Class`.
 **Cost.** None beyond that fix.
 
 **Tests.** `AccountingTest.AsksAboutAReaddedSubscriberAfterTheStopOfTheRemovedOne` and
-`tests/faults/readded_site_runs_without_rate_plan.py`.
+`tests/faults/radius/readded_subscriber_lacks_rate_plan.py readded_site_runs_without_rate_plan`.

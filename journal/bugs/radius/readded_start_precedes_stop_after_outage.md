@@ -18,4 +18,4 @@ answered, and `status` reports the server. If a server answers another record, i
 
 **Tests.** `AccountingTest.AReaddedSubscriberWithoutAnAnswerSendsNoStartDuringAnOutage`,
 `AccountingTest.AResponseToAnotherRecordStartsTheTimeoutOfAReaddedSubscriberWithoutAnAnswer` and
-`tests/faults/readded_start_precedes_stop_after_outage.py`.
+`tests/faults/radius/readded_start_precedes_stop_after_outage.py`.

@@ -14,4 +14,4 @@ and the request is repeated after a minute. The Stop caused a new request only f
 **Cost.** An index of the subscribers by name, in memory.
 
 **Tests.** `AccountingTest.AsksAboutAReaddedSubscriberAfterTheStopOfTheRemovedOne` and
-`tests/faults/readded_subscriber_gets_late_answer.py`.
+`tests/faults/radius/readded_subscriber_lacks_rate_plan.py readded_subscriber_gets_late_answer`.

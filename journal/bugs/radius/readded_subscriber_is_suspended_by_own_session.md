@@ -14,4 +14,4 @@ because it could otherwise precede the Stop and hide the answer.
 
 **Tests.** `AuthorizationTest.IgnoresTheSessionLimitUntilTheStopOfARemovedSubscriberWithTheSameName`,
 `AccountingTest.AStartFollowsTheStopOfARemovedSubscriberWithTheSameName` and
-`tests/faults/readded_subscriber_is_suspended_by_own_session.py`.
+`tests/faults/radius/readded_subscriber_is_suspended_by_own_session.py`.

@@ -15,4 +15,4 @@ stays after a rejection, and if an earlier leader may have sent the Start.
 
 **Tests.** `AccountingTest.EveryUnsentStartTakesTheLatestClass`,
 `AccountingTest.AnAcceptanceWithoutClassRemovesTheClassOfAnUnsentStart` and
-`tests/faults/second_session_in_outage_keeps_former_class.py`.
+`tests/faults/radius/second_session_in_outage_keeps_former_class.py`.

@@ -16,4 +16,4 @@ batch, so it delays no other record.
 that expected a Start after the timeout of 5 s now expect it after 20 s.
 
 **Tests.** `AccountingTest.AStartWaitsForAPendingAccessRequestDuringAFailover`, `AuthorizationTest.AStartWaits*` and
-`tests/faults/server_failover_hides_answer.py`.
+`tests/faults/radius/server_failover_hides_answer.py`.

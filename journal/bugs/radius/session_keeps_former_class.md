@@ -9,6 +9,6 @@
 **Fix.** When that Stop is acknowledged, the next session's `Class` becomes pending, and is copied once the Start may be sent. The
 authorizer now stores an answer before it permits the Start.
 
-**Tests.** `AccountingTest.TakesTheClassOfTheAnswerForWhichTheStartHasWaited`, `tests/faults/session_limit_keeps_former_class.py`.
+**Tests.** `AccountingTest.TakesTheClassOfTheAnswerForWhichTheStartHasWaited`, `tests/faults/radius/session_limit_keeps_former_class.py`.
 
 **Cost.** Such a Start leaves up to 1 s later.

@@ -9,4 +9,4 @@ Found by a model that wrote none of the code.
 **Fix.** The session is recorded at once, but its Start waits up to 20 s for the first answer. After that it is reported
 without `Class`, so that an outage of authorization does not stop billing.
 
-**Tests.** `AccountingTest.DelaysTheStartUntilTheFirstAnswer` and `tests/faults/session_lacks_class.py`.
+**Tests.** `AccountingTest.DelaysTheStartUntilTheFirstAnswer` and `tests/faults/radius/session_lacks_class.py`.

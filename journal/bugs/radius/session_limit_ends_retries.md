@@ -8,4 +8,4 @@
 
 **Fix.** The leader keeps the unusable answer, and applies it again after each such rejection. A new leader does not have it.
 
-**Tests.** `AuthorizationTest.RetriesAnUnusableAnswerDuringASessionAtItsLimit`, `tests/faults/session_limit_ends_retries_of_answer.py`.
+**Tests.** `AuthorizationTest.RetriesAnUnusableAnswerDuringASessionAtItsLimit`, `tests/faults/radius/session_limit_ends_retries_of_answer.py`.

@@ -1,6 +1,6 @@
 # No request gets the settings of an account at its session limit
 
-This concerns `tests/faults/session_limit_hides_periodic_answer.py` and `tests/faults/authorization_outage_hides_answer.py`.
+This concerns `tests/faults/radius/session_limit_hides_periodic_answer.py` and `tests/faults/radius/authorization_outage_hides_answer.py`.
 Models that wrote none of the code found both. They are still expected to fail.
 
 **Attempt.** With the site's session in `radacct` and `Simultaneous-Use := 1`, the guide's FreeRADIUS got Access-Requests with each of:

@@ -13,4 +13,4 @@ while accounting answers.
 
 **Cost.** The Start of a rejected subscriber is about 9 s later.
 
-**Tests.** `AuthorizationTest.AStartWaitsForTheConfirmationOfARejection` and `tests/faults/single_rejection_keeps_former_class.py`.
+**Tests.** `AuthorizationTest.AStartWaitsForTheConfirmationOfARejection` and `tests/faults/radius/ended_session_has_wrong_class.py single_rejection_keeps_former_class`.

@@ -11,4 +11,4 @@
 **Cost.** A Start is as late as its answer.
 
 **Tests.** `AccountingTest.AStartWaitsForAPendingAccessRequestDuringAFailover` and
-`tests/faults/slow_authorization_keeps_former_class.py`.
+`tests/faults/radius/slow_authorization_keeps_former_class.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** It also waits if an Access-Request is pending then.
 
-**Tests.** `AuthorizationTest.AsksAgainIfTheStopPrecedesTheRejectionOfASessionAtItsLimit`, `tests/faults/slow_limit_rejection_hides_changed_answer.py`.
+**Tests.** `AuthorizationTest.AsksAgainIfTheStopPrecedesTheRejectionOfASessionAtItsLimit`, `tests/faults/radius/slow_limit_rejection_hides_changed_answer.py`.
 
 **Cost.** While no server answers Access-Requests, a Start that follows a Stop waits 5 s.

@@ -12,4 +12,4 @@ answers, they expire as before.
 **Cost.** A Start is as late as the queue of Access-Requests is long.
 
 **Tests.** `AuthorizationTest.AStartWaitsForAPostponedAccessRequestWhileAServerAnswersOthers` and
-`tests/faults/starts_overtake_answers_in_redial_wave.py`.
+`tests/faults/radius/starts_overtake_answers_in_redial_wave.py`.

@@ -18,4 +18,4 @@ precede the Stop. With a session limit, that session then has no settings, as in
 
 **Tests.** `AccountingTest.AnUnansweredStopOfARemovedSubscriberDelaysOnlyOneStartUntilATimeout`,
 `AccountingTest.AStartFollowsTheStopOfARemovedSubscriberAfterALongOutage` and
-`tests/faults/unanswered_stop_blocks_readded_subscriber.py`.
+`tests/faults/radius/unanswered_stop_blocks_readded_subscriber.py`.

@@ -11,4 +11,4 @@ order.
 before them, at least 6 s each. [Independent requests](radius_requests_block_each_other.md) have since replaced both.
 
 **Tests.** `AccountingTest.SendsTheRequestBehindAnUnansweredOne` and
-`tests/faults/unanswered_subscribers_block_accounting.py`.
+`tests/faults/radius/unanswered_subscribers_block_accounting.py`.

@@ -9,4 +9,4 @@ Found by a model that wrote none of the code.
 **Fix.** The commands of step 1 sign every rejection, and the fault tests run the guide's own command. The client still discards unsigned
 answers: whoever can forge one (CVE-2024-3596) could otherwise suspend subscribers. An existing server needs the command too.
 
-**Test.** `tests/faults/early_reject_never_suspends.py`.
+**Test.** `tests/faults/radius/early_reject_never_suspends.py`.

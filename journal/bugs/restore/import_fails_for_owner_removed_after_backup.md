@@ -14,4 +14,4 @@ After a later epoch the gateway must still confirm, unless `--stopped` names the
 **Cost.** None.
 
 **Tests.** `RestoreTest.FencesAnOwnerRemovedAfterTheBackupOnlyIfItMayRun`,
-`tests/faults/import_fails_for_owner_removed_after_backup.py`.
+`tests/faults/provisioning/import_fails_without_last_owner.py import_fails_for_owner_removed_after_backup`.

@@ -11,4 +11,4 @@ with "the traffic of farm may continue".
 
 **Cost.** None.
 
-**Tests.** `RestoreTest.FencesNoRemovedOwnerIfAllServersAreStopped`, `tests/faults/import_fails_for_removed_owner.py`.
+**Tests.** `RestoreTest.FencesNoRemovedOwnerIfAllServersAreStopped`, `tests/faults/provisioning/import_fails_without_last_owner.py import_fails_for_removed_owner`.

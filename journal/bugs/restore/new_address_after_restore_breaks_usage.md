@@ -16,4 +16,4 @@ had the same mistake: it now takes only addresses that the shard may serve, and 
 **Limit.** A bundle that an earlier version has put into two shards is not repaired.
 
 **Tests.** `Provisioning.SubscriberKeepsItsShardAfterARestoreHasClearedItsAddress`,
-`tests/faults/new_address_after_restore_breaks_usage.py`.
+`tests/faults/restore/new_address_after_restore_breaks_usage.py`.

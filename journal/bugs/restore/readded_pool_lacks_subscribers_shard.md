@@ -10,4 +10,4 @@
 
 **Cost.** `pool add` reads all subscribers.
 
-**Tests.** `Provisioning.RejectsALostPoolWithoutTheShardsOfItsSubscribers`, `tests/faults/readded_pool_lacks_subscribers_shard.py`.
+**Tests.** `Provisioning.RejectsALostPoolWithoutTheShardsOfItsSubscribers`, `tests/faults/provisioning/readded_pool_lacks_subscribers_shard.py`.

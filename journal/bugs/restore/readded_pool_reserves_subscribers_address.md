@@ -11,4 +11,4 @@ block is the standby's probe address, for which the standby announces a host rou
 **Fix.** `pool add` refuses a pool if a subscriber has one of its reserved addresses.
 
 **Tests.** `Provisioning.RejectsALostPoolThatWouldReserveASubscribersAddress` and
-`tests/faults/readded_pool_reserves_subscribers_address.py`.
+`tests/faults/provisioning/readded_pool_reserves_subscribers_address.py`.

@@ -15,4 +15,4 @@ A file of the command would not have covered a repeat on another host.
 
 **Limit.** A supervisor of 15c68c6 saves nothing, and neither does one with a full disk.
 
-**Tests.** `RepeatedRestoreTest.test_keeps_records_of_replaced_member`; `tests/faults/repeated_restore_loses_member_records.py`.
+**Tests.** `RepeatedRestoreTest.test_keeps_records_of_replaced_member`; `tests/faults/restore/repeated_restore_loses_member_records.py`.

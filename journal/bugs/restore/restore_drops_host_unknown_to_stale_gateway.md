@@ -18,4 +18,4 @@ none if a copy of a bundle is 1,000 epochs behind, because that process may have
 versions. It can happen with a backup of an earlier version.
 
 **Tests.** `RestoreTest.ErasesAServerOnlyIfACopyHasReachedItsRevision`,
-`tests/faults/restore_drops_host_unknown_to_stale_gateway.py`.
+`tests/faults/restore/restore_drops_host_unknown_to_stale_gateway.py`.

@@ -18,4 +18,4 @@ A notice also has the CoA that set its prefixes. Without it, they would become p
 subscriber both got and lost after the backup has no quarantine.
 
 **Tests.** `RestoreTest.TakesRoutedPrefixesFromAGatewayUnlessItsNoticesAreOlder`,
-`tests/faults/restore_frees_routed_prefix_in_use.py`.
+`tests/faults/restore/restore_frees_routed_prefix_in_use.py`.

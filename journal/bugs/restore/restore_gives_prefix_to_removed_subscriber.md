@@ -17,4 +17,4 @@ each restore starts the revisions again. The rule covers addresses too.
 **Limit.** No running process knows of the removal, so the subscriber returns, without the prefix and with a warning. A gateway of
 15c68c6 exports no revision, and still ranks below a server.
 
-**Tests.** `RestoreTest.GivesABindingToTheSubscriberWithTheLatestCopy`, `tests/faults/restore_gives_prefix_to_removed_subscriber.py`.
+**Tests.** `RestoreTest.GivesABindingToTheSubscriberWithTheLatestCopy`, `tests/faults/restore/restore_gives_prefix_to_removed_subscriber.py`.

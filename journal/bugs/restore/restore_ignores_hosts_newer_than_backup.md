@@ -8,4 +8,4 @@ and lost their newer records. The first run of `bench/ledger_backup.py` did that
 **Fix.** The supervisors know whether a client of the lost ledger runs. If one does and no process has answered, the command
 asks for `--query` or `--stopped`.
 
-**Test.** `tests/faults/restore_ignores_hosts_newer_than_backup.py`.
+**Test.** `tests/faults/restore/restore_ignores_hosts_newer_than_backup.py`.

@@ -15,4 +15,4 @@ holders.
 **Limit.** A record that an earlier restore has left so is repaired only by the next restore.
 
 **Tests.** `RestoreTest.QuarantinesTheBindingsOfASubscriberWhoseNameWasReused`,
-`tests/faults/restore_leaves_address_with_removed_subscriber.py`.
+`tests/faults/restore/restore_leaves_address_with_removed_subscriber.py`.

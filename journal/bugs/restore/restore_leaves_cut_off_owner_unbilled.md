@@ -11,4 +11,4 @@ and its last checkpoint arrives in the 300 ms for which the gateway still runs.
 
 **Cost.** The stall of a restore begins up to 250 ms earlier, if the gateway finds the new ledger before the owner does.
 
-**Tests.** `GatewayRestart.FinalAccountsHaveTheLastCheckpointOfEachEndedTerm`; `tests/faults/restore_leaves_cut_off_owner_unbilled.py`.
+**Tests.** `GatewayRestart.FinalAccountsHaveTheLastCheckpointOfEachEndedTerm`; `tests/faults/restore/restore_leaves_cut_off_owner_unbilled.py`.

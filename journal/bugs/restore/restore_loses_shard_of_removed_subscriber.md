@@ -16,4 +16,4 @@ change. Both checks cover every record's shard, and a missing pool makes the res
 **Limit.** Servers do not read the pools, so the operator must still add the pool again.
 
 **Tests.** `UsageSnapshotTest.ReadsTheStoredAccountsOnlyOfAShardWithoutAPoolOrAHolder`,
-`RestoreTest.ReportsTheLostPoolAndCountersOfARemovedSubscriber`, `tests/faults/restore_loses_shard_of_removed_subscriber.py`.
+`RestoreTest.ReportsTheLostPoolAndCountersOfARemovedSubscriber`, `tests/faults/restore/restore_loses_shard_of_removed_subscriber.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A stopped server or gateway that is newer than the backup stays listed until it is removed.
 
-**Tests.** `RestoreTest.AddsTheServersOfTheLatestCopyIfItIsNewerThanTheBackup` and `tests/faults/restore_of_newer_backup_erases_server.py`.
+**Tests.** `RestoreTest.AddsTheServersOfTheLatestCopyIfItIsNewerThanTheBackup` and `tests/faults/restore/restore_of_newer_backup_erases_server.py`.

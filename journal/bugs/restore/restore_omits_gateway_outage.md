@@ -16,4 +16,4 @@ Another such model showed that a shard without any stored account still had no o
 
 **Tests.** `ShardGroupTest.ShardWithAccountsAndWithoutARecordListsAnOutage`, `RestoreTest.LeavesEachShardWithTheGatewayThatServesIt`,
 `AccountTracker.DoesNotWaitForAGatewayWithoutShards`, `RestoreTest.StoresAnAccountChunkForAShardThatNobodyServes`,
-`tests/faults/restore_omits_gateway_outage.py`, `tests/faults/restore_omits_outage_of_new_subscriber.py`.
+`tests/faults/restore/restore_omits_outage.py restore_omits_gateway_outage`, `tests/faults/restore/restore_omits_outage.py restore_omits_outage_of_new_subscriber`.

@@ -17,4 +17,4 @@ removal is final. It names the subscriber in a warning.
 [revisions decide](restore_gives_prefix_to_removed_subscriber.md).
 
 **Tests.** `RestoreTest.RanksARecordLastIfAGatewayHasANewerOneWithoutAnAddress`,
-`tests/faults/restore_prefers_stale_server_to_gateway.py`.
+`tests/faults/restore/restore_prefers_stale_server_to_gateway.py`.

@@ -8,7 +8,7 @@ The failure of one more member then cost the quorum.
 **Fix.** A host whose disk knows one of its configured peers has been a member, whatever the generation. It adds itself only if the
 cluster lists it. A restore also withdraws the admissions in the backup.
 
-**Tests.** `tests/faults/restore_readmits_removed_member.py`.
+**Tests.** `tests/faults/ledger_members/replaced_member_returns.py restore_readmits_removed_member`.
 
 **Cost and limits.** A new member with the disk of a trial at the same addresses needs `ledger add-member`. A removed host with an
 erased disk cannot be told from a new member after such a restore.

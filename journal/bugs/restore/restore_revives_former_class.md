@@ -12,4 +12,4 @@ not copied again.
 
 **Cost.** None beyond that fix.
 
-**Tests.** `AccountingTest.EveryUnsentStartTakesTheLatestClass` and `tests/faults/restore_revives_former_class.py`.
+**Tests.** `AccountingTest.EveryUnsentStartTakesTheLatestClass` and `tests/faults/restore/restore_revives_former_class.py`.

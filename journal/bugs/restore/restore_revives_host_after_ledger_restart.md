@@ -13,4 +13,4 @@ the newest, so [the restore](restore_drops_host_unknown_to_stale_gateway.md) tak
 **Cost.** None.
 
 **Tests.** `RestoreTest.KeepsARemovalAfterAWatchHasReadANewSnapshot`, `EtcdStore.ReportsTheRevisionOfASnapshotAndOfAChange`,
-`tests/faults/restore_revives_host_after_ledger_restart.py`.
+`tests/faults/restore/restore_revives_host_after_ledger_restart.py`.

@@ -14,4 +14,4 @@ keeps its record, because they are stale. A server that was dropped wrongly regi
 
 **Limit.** Processes of earlier versions export no copy. The removed host still needs `--stopped`.
 
-**Tests.** `RestoreTest.KeepsTheRemovalOfAServerOrAGateway`, `tests/faults/restore_revives_removed_host.py`.
+**Tests.** `RestoreTest.KeepsTheRemovalOfAServerOrAGateway`, `tests/faults/restore/restore_revives_removed_host.py`.

@@ -9,4 +9,4 @@ The restore of a backup from before the revocation, with every server running, g
 `plan_records` in `src/provisioning/provisioning.cpp` calls `clear_outdated_origins` only after its edit, when the digest matches again. The revocation
 thus has the version from before the first restore. Only the enrolment was run. By its source, 15c68c6 has no origins and lacks the bug.
 
-**Test.** `tests/faults/restore_revives_revoked_key.py`, an expected failure.
+**Test.** `tests/faults/restore/restore_revives_revoked_key.py`, an expected failure.

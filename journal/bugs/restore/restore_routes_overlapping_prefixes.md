@@ -6,4 +6,4 @@ Found by a model that wrote none of the code.
 
 **Fix.** The older record loses a prefix that overlaps a pool or another subscriber's, with a warning. The same ends a quarantine.
 
-**Tests.** `RestoreTest.EndsAPrefixThatOverlapsANewerPrefixOrPool`, `tests/faults/restore_routes_overlapping_prefixes.py`.
+**Tests.** `RestoreTest.EndsAPrefixThatOverlapsANewerPrefixOrPool`, `tests/faults/restore/restore_routes_overlapping_prefixes.py`.

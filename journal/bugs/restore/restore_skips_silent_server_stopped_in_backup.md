@@ -15,4 +15,4 @@ must answer. The records have a new field, because an earlier `stackbondctl` wou
 `process_records`.
 
 **Tests.** `RestoreTest.RefusesForASilentServerThatMayHaveReturnedSinceTheBackup`,
-`tests/faults/restore_skips_silent_server_stopped_in_backup.py`.
+`tests/faults/restore/restore_skips_silent_server_stopped_in_backup.py`.

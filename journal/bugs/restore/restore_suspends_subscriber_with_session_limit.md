@@ -16,4 +16,4 @@ key.
 
 **Tests.** `AuthorizationTest.IgnoresTheSessionLimitUntilAccountingOnIsAcknowledged`,
 `AccountingTest.AsksAboutASubscriberAtItsLimitBetweenAccountingOnAndTheStart` and
-`tests/faults/restore_suspends_subscriber_with_session_limit.py`.
+`tests/faults/restore/restore_suspends_subscriber_with_session_limit.py`.

@@ -15,4 +15,4 @@ No watch updates such a copy, so its suspension does not count if the bundle has
 **Limit.** A subscriber without an owner needs no confirmation, so no process gets its record. If no process has learnt of a
 resumption, the suspension returns.
 
-**Tests.** `RestoreTest.KeepsAConfirmedSuspensionUnlessTheBundleHasALaterEpoch`, `tests/faults/restore_undoes_confirmed_suspension.py`.
+**Tests.** `RestoreTest.KeepsAConfirmedSuspensionUnlessTheBundleHasALaterEpoch`, `tests/faults/restore/restore_undoes_confirmed_suspension.py`.

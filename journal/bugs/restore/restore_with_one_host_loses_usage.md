@@ -11,4 +11,4 @@ bytes to the backup's 0, although the third ledger member ran with its data.
 
 **Cost.** One more read at each remaining member, and a larger `restore.snapshot`.
 
-**Tests.** `MemberAccountsTest.KeepsEachBundlesHighestCounters`; `tests/faults/restore_with_one_host_loses_usage.py`.
+**Tests.** `MemberAccountsTest.KeepsEachBundlesHighestCounters`; `tests/faults/restore/restore_with_one_host_loses_usage.py`.

@@ -14,4 +14,4 @@ They rank like a server's copies. A watch of every record on every server would 
 **Limit.** If no member runs with its data, the changes of a record whose servers have all restarted are still lost.
 [The repeat of an interrupted restore](repeated_restore_loses_member_records.md) has a fix of its own.
 
-**Test.** `tests/faults/restore_with_one_server_loses_changes.py`.
+**Test.** `tests/faults/restore/restore_with_one_server_loses_changes.py`.

@@ -12,4 +12,4 @@ change any more, because the gateways are asked after the old ledger has stopped
 **Cost.** One field of the gateway's status. A gateway that restarts late after a restore can lose its shards for about 3 s.
 The shards of a gateway of 15c68c6 still wait for it.
 
-**Tests.** `tests/faults/restored_shard_waits_for_failed_gateway.py`.
+**Tests.** `tests/faults/restore/restored_shard_waits_for_failed_gateway.py`.

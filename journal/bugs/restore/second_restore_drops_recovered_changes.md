@@ -12,4 +12,4 @@ revisions of recovered records.
 
 **Cost.** That of the origins.
 
-**Tests.** `SecondRestoreTest.KeepsAChangeThatTheFirstRestoreRecovered`; `tests/faults/second_restore_drops_recovered_changes.py`.
+**Tests.** `SecondRestoreTest.KeepsAChangeThatTheFirstRestoreRecovered`; `tests/faults/restore/second_restore_drops_recovered_changes.py`.

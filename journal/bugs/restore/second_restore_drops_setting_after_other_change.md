@@ -15,4 +15,4 @@ it has after a CoA, so no CoA becomes permanent.
 **Limits.** A server's completion of a key rotation between the restores counts as a change of the key.
 
 **Tests.** `SecondRestoreTest.TakesTheLatestVersionOfEachSetting` and the four tests after it;
-`tests/faults/second_restore_drops_setting_after_other_change.py`. The first replaces a test that expected the loss of the suspension.
+`tests/faults/restore/second_restore_drops_setting_after_other_change.py`. The first replaces a test that expected the loss of the suspension.

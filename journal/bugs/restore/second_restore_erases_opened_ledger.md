@@ -10,6 +10,6 @@ restarted. The second replaced that cluster with the bare backup, and every newe
 **Fix.** The request lists the clusters that the command has seen open, and a supervisor replaces no other open one. While a majority runs a
 listed one, the command waits for its quorum first. A member that has staged the second cluster rejoins if the others open the first.
 
-**Tests.** `StartDecision.ReplacesAnOpenClusterOnlyIfTheCommandHasSeenIt`, `tests/faults/second_restore_erases_opened_ledger.py`.
+**Tests.** `StartDecision.ReplacesAnOpenClusterOnlyIfTheCommandHasSeenIt`, `tests/faults/restore/second_restore_erases_opened_ledger.py`.
 
 **Cost.** One optional field. A restore waits for `--timeout` if a majority runs with its data and has no quorum.

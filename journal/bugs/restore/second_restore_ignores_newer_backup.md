@@ -15,4 +15,4 @@ that have changed since that restore, or that the backup lacks. A restore writes
 
 [Origins in the records](second_restore_with_running_servers_ignores_newer_backup.md) have replaced this fix and its cost.
 
-**Tests.** `SecondRestoreTest.PrefersANewerBackupToARecordThatTheFirstRestoreWrote`; `tests/faults/second_restore_ignores_newer_backup.py`.
+**Tests.** `SecondRestoreTest.PrefersANewerBackupToARecordThatTheFirstRestoreWrote`; `tests/faults/restore/second_restore_ignores_newer_backup.py`.

@@ -9,4 +9,4 @@ no command ran. After the second restore it still carried traffic, and the subsc
 by the completion, not by the `rotate-key` command. [The fix for single settings](second_restore_drops_setting_after_other_change.md) names this
 limit. 15c68c6 was not run.
 
-**Test.** `tests/faults/second_restore_keeps_revoked_key.py`, an expected failure.
+**Test.** `tests/faults/restore/second_restore_keeps_revoked_key.py`, an expected failure.

@@ -7,4 +7,4 @@
 **Cause.** `merge_account` in `src/ledger/account_record.h` keeps the copy with the higher sum. The newer backup and the running gateway have each
 counted on from the outdated backup, so neither includes the other. 15c68c6 was not run.
 
-**Test.** `tests/faults/second_restore_loses_usage.py`, an expected failure.
+**Test.** `tests/faults/restore/second_restore_loses_usage.py`, an expected failure.

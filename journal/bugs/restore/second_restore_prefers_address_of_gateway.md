@@ -12,4 +12,4 @@
 
 **Limits.** A gateway of 15c68c6 exports no origins, and a server of 15c68c6 omits them from its notices.
 
-**Tests.** `SecondRestoreTest.OrdersAGatewaysBindingsByTheOriginsInItsNotices`; `tests/faults/second_restore_prefers_address_of_gateway.py`.
+**Tests.** `SecondRestoreTest.OrdersAGatewaysBindingsByTheOriginsInItsNotices`; `tests/faults/restore/second_restore_prefers_address_of_gateway.py`.

@@ -8,4 +8,4 @@ backup, `pool list` lacked the first and had the second twice, without a warning
 **Cause.** A pool's key is its index (`add_pool`), and `restore_settings` in `src/restore/reconciliation.cpp` merges pools by key, not by prefix.
 15c68c6 was not run; its restore takes no pools from running processes.
 
-**Test.** `tests/faults/second_restore_replaces_pool.py`, an expected failure.
+**Test.** `tests/faults/restore/second_restore_replaces_pool.py`, an expected failure.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `RestoreTest.OrdersSettingsByGenerationBeforeRevision` and `tests/faults/second_restore_reverts_outage_policy.py`.
+**Tests.** `RestoreTest.OrdersSettingsByGenerationBeforeRevision` and `tests/faults/restore/second_restore_reverts_outage_policy.py`.

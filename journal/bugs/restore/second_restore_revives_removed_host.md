@@ -18,4 +18,4 @@ erase the servers that were added between the two.
 **Limit.** A restore by an earlier `stackbondctl` stores no such record.
 
 **Tests.** `RestoreTest.ErasesAServerInASecondRestoreOnlyIfTheFirstHadReachedItsRevision`,
-`tests/faults/second_restore_revives_removed_host.py`.
+`tests/faults/restore/second_restore_revives_removed_host.py`.

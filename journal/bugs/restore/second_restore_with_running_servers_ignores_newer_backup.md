@@ -17,4 +17,4 @@ change voids it, and a new owner or session does not. The outage policy's origin
 [a change between the restores](second_restore_drops_setting_after_other_change.md) and
 [a gateway's address](second_restore_prefers_address_of_gateway.md).
 
-**Tests.** `SecondRestoreTest`; `tests/faults/second_restore_with_running_servers_ignores_newer_backup.py`.
+**Tests.** `SecondRestoreTest`; `tests/faults/restore/second_restore_with_running_servers_ignores_newer_backup.py`.

@@ -15,4 +15,4 @@ A gateway of 15c68c6 does not offer.
 standby.
 
 **Tests.** `ShardLeaseTest.DrainedGatewayReplacesAHolderWithoutACorePath`;
-`tests/faults/drained_gateway_ignores_holder_without_core.py`.
+`tests/faults/shard_roles/drained_gateway_ignores_holder_without_core.py`.

@@ -11,4 +11,4 @@ responds. No active server reaches those holders.
 
 It was not run with 15c68c6.
 
-**Test.** `tests/faults/even_split_orphans_half_of_sites.py`, which is expected to fail.
+**Test.** `tests/faults/shard_roles/even_split_orphans_half_of_sites.py`, which is expected to fail.

@@ -11,4 +11,4 @@
 
 **Cost.** A slow handover sends two signals to each gateway thread for each worker.
 
-**Tests.** `HolderSearchTest.OwnerFollowsAHandoverWithoutTheLedger`; `tests/faults/gateway_drain_drops_packets_of_owner_without_ledger.py`.
+**Tests.** `HolderSearchTest.OwnerFollowsAHandoverWithoutTheLedger`; `tests/faults/shard_roles/gateway_drain_drops_packets_of_owner_without_ledger.py`.

@@ -26,5 +26,5 @@ off and the successor serves, which it does 30 ms after its commit.
 
 **Tests.** `ShardRoleTest.HolderResumes*`, `ShardRoleTest.DrainedGatewayReplacesAFailedSuccessor`,
 `ShardRoleTest.ShutdownWaitsForTheReplacementOfAFailedSuccessor`,
-`tests/faults/ledger_failure_stalls_handover.py`. Two simulator tests required the stall, and now require the resumption after
+`tests/faults/shard_roles/ledger_failure_stalls_handover.py`. Two simulator tests required the stall, and now require the resumption after
 the same faults: `DelayedHandoverTest` and `ShardTest.CountsWhatTheKernelDropsAtAPausedGatewayThatForwards`.

@@ -12,4 +12,4 @@ a standby whose probes return.
 **Cost.** None beyond that fix.
 
 **Tests.** `ShardLeaseTest.ThirdGatewayReplacesAHolderAndAStandbyWithoutACorePath`;
-`tests/faults/holder_and_standby_without_core_stall_shard.py`.
+`tests/faults/shard_roles/holder_and_standby_without_core_stall_shard.py`.

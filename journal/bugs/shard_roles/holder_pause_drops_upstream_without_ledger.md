@@ -13,4 +13,4 @@ connections to the ledger's address, and includes trunks that connect later.
 
 **Cost.** Two signals to each gateway thread, for each worker and each shard of a failed gateway.
 
-**Tests.** `HolderSearchTest.OwnerFindsTheSuccessorOf*`; `tests/faults/holder_pause_drops_upstream_without_ledger.py`.
+**Tests.** `HolderSearchTest.OwnerFindsTheSuccessorOf*`; `tests/faults/shard_roles/holder_pause_drops_upstream_without_ledger.py`.

@@ -27,6 +27,6 @@ owner has sent it are still lost, unless it resumes before the takeover ends. Wa
 **Options that lost.** *A worker that has stalled holds its records:* it did not reduce the loss on real processes. *The claim waits:* that
 would stall downstream packets and joins too. *The standby confirms a bound before each write:* a standby's failure would stall the traffic.
 
-**Tests.** `tests/faults/host_pause_loses_upstream.py`, `WriteBoundTest.*` and `WriteBoundsTest.*`. The script now also rejects duplicated
+**Tests.** `tests/faults/shard_roles/host_pause_loses_upstream.py`, `WriteBoundTest.*` and `WriteBoundsTest.*`. The script now also rejects duplicated
 and reordered packets. Bundles with both roles on the paused host lose no packet. Its figure, like that of `--control`, comes from bundles with only the holder
 there: 5 to 12 packets, and up to 15 on a busy machine, against an unchanged limit of 12.

@@ -10,4 +10,4 @@ reach them. It is the stated cost of [an earlier fix](isolated_host_pair_loses_u
 
 It was not run with 15c68c6.
 
-**Test.** `tests/faults/minority_pair_keeps_shards.py`, which is expected to fail.
+**Test.** `tests/faults/shard_roles/minority_pair_keeps_shards.py`, which is expected to fail.

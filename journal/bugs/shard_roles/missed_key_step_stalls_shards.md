@@ -17,4 +17,4 @@ for the lease, such a heartbeat equals a lost one.
 **Cost.** The first grant after the key arrives is one heartbeat later. A gateway that can read at least half of the servers still makes offers.
 
 **Tests.** `MinorityHolderTest.IsReplacedIfItLacksThePrimaryKey` and `DisplacesNoStandbyUntilItHasThePrimaryKey`;
-`tests/faults/missed_key_step_stalls_shards.py`.
+`tests/faults/keys/missed_key_step_stalls_shards.py`.

@@ -15,4 +15,4 @@ with a lease answers, and the owner claims its bundles there with their position
 
 **Cost.** Two signals to each gateway thread, for each worker and each shard that loses its lease.
 
-**Tests.** `HolderSearchTest.*`; `tests/faults/owner_without_ledger_keeps_replaced_holder.py`.
+**Tests.** `HolderSearchTest.*`; `tests/faults/shard_roles/owner_without_ledger_keeps_replaced_holder.py`.

@@ -11,4 +11,4 @@
 **Failed attempt.** A server that had registered again waited 1.5 s before it evicted a member that had not answered it. In one run, the
 missing packets fell from 249 to 26, but a site still stalled for 3.4 s in total. It was not merged.
 
-**Test.** `tests/faults/partitioned_pair_stalls_repeatedly.py`, which is expected to fail.
+**Test.** `tests/faults/shard_roles/partitioned_pair_stalls_repeatedly.py`, which is expected to fail.

@@ -16,4 +16,4 @@ probe address.
 
 **Not covered.** A replaced standby that reaches neither the ledger nor the holder gets no refusal.
 
-**Tests.** `ShardLeaseTest.ReplacedStandbyWithoutTheLedgerWithdrawsAllRoutes`; `tests/faults/replaced_standby_keeps_backup_route.py`.
+**Tests.** `ShardLeaseTest.ReplacedStandbyWithoutTheLedgerWithdrawsAllRoutes`; `tests/faults/shard_roles/replaced_standby_keeps_backup_route.py`.

@@ -17,4 +17,4 @@ The quorum rules are unchanged: `model/shard_lease.pml` already lets a holder co
 **Cost.** If the standby and most servers crash together, and no other gateway can take over, the shard stalls for about 1 s.
 That was already so after a power loss.
 
-**Tests.** `MinorityHolderTest`; `tests/faults/reset_connections_stall_shards.py`.
+**Tests.** `MinorityHolderTest`; `tests/faults/shard_roles/reset_connections_stall_shards.py`.

@@ -13,4 +13,4 @@ counts them. After a stall of the process, the announcer waits until each thread
 
 **Cost.** Downstream traffic stops while a holder has neither a lease nor its standby's vote. Packets that wait over 3 s are dropped.
 
-**Tests.** `ShardLeaseTest.HolderForwardsNoDownstreamPacketWithoutALease`; `tests/faults/resumed_holder_reorders_downstream.py`.
+**Tests.** `ShardLeaseTest.HolderForwardsNoDownstreamPacketWithoutALease`; `tests/faults/shard_roles/resumed_holder_reorders_downstream.py`.

@@ -9,5 +9,5 @@ gateway for the successor, and did not search.
 
 **Fix.** An address that a search has contradicted names no successor until the ledger changes it.
 
-**Test.** `tests/faults/second_drain_stalls_owner_without_ledger.py`.
+**Test.** `tests/faults/shard_roles/second_drain_stalls_owner_without_ledger.py`.
 It failed in four of seven runs before the fix, and in none of nine after it. Both versions sometimes lose and count one or two packets.

@@ -8,4 +8,4 @@ no fault stalled for 1.07 s (GATEWAY-3). With c5158f62 it stalls only in some ru
 **Cause.** `HolderRole::allow_takeover` lets the lease expire although no gateway can take over. It is the cost of
 [that fix](reset_connections_stall_shards.md).
 
-**Test.** `tests/faults/server_crashes_stall_holder_without_standby.py`, which is expected to fail.
+**Test.** `tests/faults/shard_roles/server_crashes_stall_holder_without_standby.py`, which is expected to fail.

@@ -23,4 +23,4 @@ so a standby's failure would stall the shard.
 **Cost.** One small record for each refused lease. A server of 15c68c6 still blocks the takeover.
 
 **Tests.** `TenureNoticeTest`; `WITHOUT_REVISION_ORDER` and `WITHOUT_READ_BEFORE_NOTICE` of `model/shard_lease.pml`;
-`tests/faults/server_without_ledger_blocks_takeover.py`.
+`tests/faults/shard_roles/server_without_ledger_blocks_takeover.py`.

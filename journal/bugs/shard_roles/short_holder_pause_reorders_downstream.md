@@ -18,4 +18,4 @@ but without the ledger it sends no offer, so the successor cannot know that. In 
 after the servers' votes and not at the commit.
 
 **Tests.** `ShardLeaseTest.SuccessorLeavesTheDownstreamToAHolderThatRenewsItsLeaseDuringTheTakeover`,
-`ShardLeaseTest.ResumedHolderForwardsNoDownstreamPacketBeforeItRenewsItsLease`; `tests/faults/short_holder_pause_reorders_downstream.py`.
+`ShardLeaseTest.ResumedHolderForwardsNoDownstreamPacketBeforeItRenewsItsLease`; `tests/faults/shard_roles/short_holder_pause_reorders_downstream.py`.

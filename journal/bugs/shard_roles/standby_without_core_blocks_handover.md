@@ -16,4 +16,4 @@ stable path or a ledger quorum it records the standby as unfit, and another gate
 ends.
 
 **Tests.** `ShardLeaseTest.DrainingHolderReplacesAStandbyWithoutACorePath`;
-`tests/faults/standby_without_core_blocks_handover.py`.
+`tests/faults/shard_roles/standby_without_core_blocks_handover.py`.

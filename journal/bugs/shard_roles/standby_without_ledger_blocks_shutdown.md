@@ -14,4 +14,4 @@ The removed standby cannot read its removal, and its route took the probes of th
 **Cost.** None.
 
 **Tests.** `ShardLeaseTest.DrainingHolderReplacesAStandbyWithoutTheLedger`;
-`tests/faults/standby_without_ledger_blocks_shutdown.py`.
+`tests/faults/shard_roles/standby_without_ledger_blocks_shutdown.py`.

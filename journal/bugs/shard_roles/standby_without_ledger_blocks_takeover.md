@@ -14,4 +14,4 @@ the successor could not exclude.
 
 **Cost.** Three commits for each shard of that standby, and two when it returns.
 
-**Tests.** `ShardLeaseTest.StandbyWithoutTheLedgerIsReplacedBeforeItBlocksATakeover`; `tests/faults/standby_without_ledger_blocks_takeover.py`.
+**Tests.** `ShardLeaseTest.StandbyWithoutTheLedgerIsReplacedBeforeItBlocksATakeover`; `tests/faults/shard_roles/standby_without_ledger_blocks_takeover.py`.

@@ -14,4 +14,4 @@ quorum does not count as drained while a shard's record names it as the holder.
 **Cost.** The shard still stalls for about 2 s. If the successor hangs after its answer, the holder waits 0.6 s longer than before.
 
 **Tests.** `ShardLeaseTest.StoppingHolderResumesIfOnlyItsSuccessorLosesTheLedger` and
-`ShardRoleTest.DrainIsUnfinishedIfTheSuccessorFailsBeforeItsCommit`; `tests/faults/successor_without_ledger_stalls_handover.py`.
+`ShardRoleTest.DrainIsUnfinishedIfTheSuccessorFailsBeforeItsCommit`; `tests/faults/shard_roles/successor_without_ledger_stalls_handover.py`.

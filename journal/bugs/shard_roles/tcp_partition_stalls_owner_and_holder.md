@@ -14,4 +14,4 @@ The stall is now about 2 s.
 **Not covered.** The upstream packets that the isolated owner received in that time are still lost as `unconfirmed`. As after a crash of
 owner and holder, no reachable process knows the position.
 
-**Tests.** `StalledTrunk.TrunkToAHolderWithoutALeaseIsStalled`; `tests/faults/tcp_partition_stalls_owner_and_holder.py`.
+**Tests.** `StalledTrunk.TrunkToAHolderWithoutALeaseIsStalled`; `tests/faults/shard_roles/tcp_partition_stalls_owner_and_holder.py`.

@@ -20,4 +20,4 @@ packets would arrive from both gateways. *A longer lease.* It delays every takeo
 The same holds whenever the failed processes could form a quorum of the lease: a successor cannot tell them from running ones that it
 does not reach. Five hosts, with a ledger member on each, survive the loss of two.
 
-**Test.** `tests/faults/two_hosts_down_stall_third.py`, expected to fail.
+**Test.** `tests/faults/shard_roles/two_hosts_down_stall_third.py`, expected to fail.

@@ -13,4 +13,4 @@ rules are unchanged.
 
 **Cost.** While such a holder has no trunks, the servers return no counts to it.
 
-**Tests.** `ShardLeaseTest.HolderThatAcceptsNoConnectionIsReplaced`; `tests/faults/unreachable_standby_keeps_shard.py`.
+**Tests.** `ShardLeaseTest.HolderThatAcceptsNoConnectionIsReplaced`; `tests/faults/shard_roles/unreachable_standby_keeps_shard.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `ChannelHistory.ContinuesTheCountersInANewTerm` and `tests/faults/agent_restart_hides_channel_traffic.py`.
+**Tests.** `ChannelHistory.ContinuesTheCountersInANewTerm` and `tests/faults/counters/restart_falsifies_channel_counters.py agent_restart_hides_channel_traffic`.

@@ -12,4 +12,4 @@ as in Prometheus, so rates stay the same. A label for the term would create new 
 **Cost.** About 130 bytes per channel, until 10 minutes after the bundle has left the server. As before, these counters lack the
 traffic between a term's last scrape and its end.
 
-**Tests.** `ChannelHistory.ContinuesTheCountersInANewTerm` and `tests/faults/agent_restart_lowers_channel_counters.py`.
+**Tests.** `ChannelHistory.ContinuesTheCountersInANewTerm` and `tests/faults/counters/restart_falsifies_channel_counters.py agent_restart_lowers_channel_counters`.

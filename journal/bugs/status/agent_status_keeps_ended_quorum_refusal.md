@@ -11,4 +11,4 @@ or of one channel's join stays.
 
 **Cost.** None.
 
-**Tests.** `tests/faults/refusal_outlasts_continued_term.py`, `tests/faults/agent_status_keeps_ended_quorum_refusal.py`.
+**Tests.** `tests/faults/ownership/refusal_outlasts_continued_term.py`, `tests/faults/status/agent_status_keeps_ended_quorum_refusal.py`.

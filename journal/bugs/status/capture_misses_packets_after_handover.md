@@ -13,4 +13,4 @@ only one capture in the group.
 **Cost.** Two watches while the command runs.
 
 **Tests.** `StackbondctlHandover.CaptureContinuesAtTheSuccessor`;
-`HolderWatch.FollowsAHandoverAndAChangeOfTheShard`; `tests/faults/capture_misses_packets_after_handover.py`.
+`HolderWatch.FollowsAHandoverAndAChangeOfTheShard`; `tests/faults/status/capture_misses_packets_after_handover.py`.

@@ -13,4 +13,4 @@
 | `status` and `web` failed without a quorum, when they are needed most. | They used linearizable reads. | They read the layout from any member, report `ledger_unavailable`, and query the processes. `status` exits with 1. |
 
 **Tests.** `GroupHealth.StandbyThatReachesNoServerProtectsNoShard`, `GroupActivity.IncludesTheLossOfABundleWithoutAnOwner`,
-`Diagnosis.BlamesAFaultOfTheGatewayOnNoSite`, `alert_rules`, `tests/faults/reports_need_ledger_quorum.py`.
+`Diagnosis.BlamesAFaultOfTheGatewayOnNoSite`, `alert_rules`, `tests/faults/status/reports_need_ledger_quorum.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `ChannelHistory.ContinuesTheCountersInANewTerm` and `tests/faults/gateway_restart_hides_channel_traffic.py`.
+**Tests.** `ChannelHistory.ContinuesTheCountersInANewTerm` and `tests/faults/counters/restart_falsifies_channel_counters.py gateway_restart_hides_channel_traffic`.

@@ -12,4 +12,4 @@ need no label, but the values would no longer be the sums of the bundles' counte
 
 **Cost.** A new label, and rates omit the traffic between the scrapes around an acquisition. The packaged rules and dashboard already sum over it.
 
-**Tests.** `Metrics.EachTenureOfAShardHasItsOwnSeries`, `tests/faults/host_crash_inflates_traffic_metric.py`.
+**Tests.** `Metrics.EachTenureOfAShardHasItsOwnSeries`, `tests/faults/status/host_crash_inflates_traffic_metric.py`.

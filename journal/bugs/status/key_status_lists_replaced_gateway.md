@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/faults/key_status_lists_replaced_gateway.py`.
+**Test.** `tests/faults/keys/key_status_lists_replaced_gateway.py`.

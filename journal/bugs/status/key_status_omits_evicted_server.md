@@ -10,4 +10,4 @@
 
 **Cost.** A crashed server shows `no` until it returns or is removed, as a crashed gateway does.
 
-**Test.** `tests/faults/key_status_omits_evicted_server.py`.
+**Test.** `tests/faults/keys/key_status_omits_evicted_server.py`.

@@ -11,4 +11,4 @@ warning, and said that the gateway did not answer, although it did.
 
 **Cost.** The command takes 5 s instead of 1 s while a gateway holds the shard and cannot serve it.
 
-**Tests.** `StackbondctlHandover.ShowBundleWaitsForCountersBeyondTheQueryTimeout`; `tests/faults/slow_handover_hides_counters.py`.
+**Tests.** `StackbondctlHandover.ShowBundleWaitsForCountersBeyondTheQueryTimeout`; `tests/faults/counters/slow_handover_hides_counters.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Every query of all gateways does, and reports the old record as unreachable. The traffic figures take each responder once.
 
-**Test.** `tests/faults/status_counts_replaced_gateway_twice.py`.
+**Test.** `tests/faults/status/status_counts_replaced_gateway_twice.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** The agent clears it when it still hears the owner 1 s after the latest refusal. An owner repeats the refusal every 250 ms.
 
-**Test.** `tests/faults/agent_status_keeps_ended_refusal.py`.
+**Test.** `tests/faults/status/agent_status_keeps_ended_refusal.py`.

@@ -11,4 +11,4 @@
 **Cost.** If such a shard really is unserved, the report takes one more `--query-timeout`.
 
 **Tests.** `HolderRetryTest.RepeatsTheGatewayQueriesWhileAShardIsBetweenHolders` and
-`tests/faults/status_reports_unserved_shard_during_drain.py`.
+`tests/faults/status/status_reports_unserved_shard_during_drain.py`.

@@ -16,4 +16,4 @@ query has failed and a holder has changed. The wait for a checkpoint ends when t
 **Cost.** If a holder answers but never serves its shard, `subscriber usage` fails 5 s later, and `show bundle` takes one more
 `--query-timeout`.
 
-**Tests.** `tests/faults/usage_fails_during_gateway_drain.py` and `HolderRetryTest`.
+**Tests.** `tests/faults/status/usage_fails_during_gateway_drain.py` and `HolderRetryTest`.

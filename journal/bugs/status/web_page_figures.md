@@ -15,4 +15,4 @@
 | "Capacity 0.0", a wrong sum for working channels, the first join as a change, an uncaught date error. | Unhandled cases. | Each is handled. |
 
 **Tests.** `GroupActivity.*`, `ChannelRateMeter.*`, `Diagnosis.*`, `MonitoringTest.*` with a real browser and Prometheus, and
-`tests/faults/silent_prometheus_blocks_web.py`.
+`tests/faults/status/silent_prometheus_blocks_web.py`.

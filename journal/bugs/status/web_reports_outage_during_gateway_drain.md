@@ -10,4 +10,4 @@
 
 **Cost.** A response can take one more `--query-timeout`.
 
-**Tests.** `tests/faults/web_reports_outage_during_gateway_drain.py`. `HolderRetryTest` covers the retry itself.
+**Tests.** `tests/faults/status/web_reports_outage_during_gateway_drain.py`. `HolderRetryTest` covers the retry itself.

@@ -81,13 +81,15 @@ class AgentDaemon final : private AgentListener, private SiteHost {
 
  private:
   void configure_uplinks() {
-    const UplinkEnvironment environment{loop_,
-                                        receiver_,
-                                        random_,
-                                        resolver_.get_address_lists(),
-                                        std::bind_front(&AgentDaemon::handle_datagram, this),
-                                        config_.options.bundle_id,
-                                        std::bind_front(&Agent::set_channel_transport, &agent_)};
+    const UplinkEnvironment environment{
+        loop_,
+        receiver_,
+        random_,
+        resolver_.get_address_lists(),
+        std::bind_front(&AgentDaemon::handle_datagram, this),
+        config_.options.bundle_id,
+        std::bind_front(&Agent::set_channel_transport, &agent_),
+        [this](ChannelIndex index) { return agent_.get_channel_status(index).state == ChannelState::stalled; }};
     while (uplinks_.size() < config_.uplinks.size())
       uplinks_.emplace_back(static_cast<ChannelIndex>(uplinks_.size()), UplinkConfig(), environment);
     for (size_t index = 0; index < uplinks_.size(); ++index) {

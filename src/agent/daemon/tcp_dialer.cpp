@@ -17,27 +17,52 @@ constexpr int min_blocked_timeout_count = 2;
 
 }  // namespace
 
+void TcpDialer::set_stalled(bool is_stalled, TimePoint now) {
+  if (std::exchange(is_stalled_, is_stalled) == is_stalled) return;
+  successor_.reset();
+  if (!is_stalled || get_replacement_time() != no_deadline) return;
+  stalled_progress_count_ = stream_->get_progress_count();
+  stall_time_ = now;
+  if (stalled_progress_count_ && successor_budget_.try_acquire_token(now)) successor_ = try_open_stream();
+}
+
 bool TcpDialer::poll(TimePoint now) {
-  if (now < get_replacement_time()) return false;
+  const bool is_due = now >= get_replacement_time();
+  if (!is_due && (!successor_ || !successor_->is_connected())) return false;
+  if (!is_due && stream_->get_progress_count() != stalled_progress_count_) {
+    successor_.reset();
+    return false;
+  }
   mark_unanswered(now);
-  if (!connection_budget_.try_acquire_token(now)) return false;
-  // The round trip may have grown.
-  if (stream_ && stream_->is_open() && !has_pong_)
-    answer_timeout_ = std::min(answer_timeout_ * 3 / 2, max_answer_timeout);
-  // A fall of the path MTU looks like any other stall, and a connection with full segments would stall again.
-  if (stream_ && stream_->is_open() && (has_carried_channel_ || missing_pong_count_ > 0)) uses_min_segments_ = true;
-  stream_.reset();
+  if (!successor_ && !connection_budget_.try_acquire_token(now)) return false;
+  if (is_due && stream_ && stream_->is_open()) {
+    // The round trip may have grown.
+    if (!has_pong_) answer_timeout_ = std::min(answer_timeout_ * 3 / 2, max_answer_timeout);
+    // A fall of the path MTU looks like any other stall, and a connection with full segments would stall again.
+    uses_min_segments_ = uses_min_segments_ || has_carried_channel_ || missing_pong_count_ > 0;
+    successor_.reset();
+  }
+  connect_time_ = successor_ ? stall_time_ : now;
+  stream_ = successor_ ? std::move(successor_) : try_open_stream();
   missing_pong_count_ = 0;
-  has_pong_ = has_carried_channel_ = false;
-  connect_time_ = now;
+  is_connected_ = has_pong_ = has_carried_channel_ = false;
+  // The channel's data could fill the stream's queue before the first pong.
+  if (!is_due && !uses_min_segments_) start_probe(now);
+  return stream_ != nullptr;
+}
+
+std::unique_ptr<DatagramStream> TcpDialer::try_open_stream() {
   try {
-    stream_.emplace(loop_, callbacks_.connect_socket(uses_min_segments_),
-                    DatagramStream::Handlers{std::bind_front(&TcpDialer::handle_datagram, this)});
-    stream_->send_datagram(ping_);
+    auto stream =
+        std::make_unique<DatagramStream>(loop_, callbacks_.connect_socket(uses_min_segments_),
+                                         DatagramStream::Handlers{std::bind_front(&TcpDialer::handle_datagram, this)});
+    stream->send_datagram(ping_);
+    stream->flush();
+    return stream;
   } catch (const std::system_error& error) {
     spdlog::debug("{}", error.what());
+    return nullptr;
   }
-  return stream_.has_value();
 }
 
 TimePoint TcpDialer::get_replacement_time() const {
@@ -52,6 +77,7 @@ TimePoint TcpDialer::get_deadline(TimePoint now) const {
 
 void TcpDialer::stop_dialing() {
   stream_.reset();
+  successor_.reset();
   answer_timeout_ = initial_answer_timeout;
   uses_min_segments_ = has_passed_probe_ = false;
   answered_until_ = distant_past;
@@ -90,7 +116,10 @@ void TcpDialer::handle_pong(TimePoint now) {
   answered_until_ = no_deadline;
   // The pong took two round trips, and a join with its confirmation takes two more.
   answer_timeout_ = std::min(2 * (now - connect_time_) + answer_time_margin, max_answer_timeout);
-  if (uses_min_segments_ || has_passed_probe_) return;
+  if (!uses_min_segments_ && !has_passed_probe_) start_probe(now);
+}
+
+void TcpDialer::start_probe(TimePoint now) {
   missing_pong_count_ = probe_ping_count;
   probe_deadline_ = now + answer_timeout_;
   for (size_t index = 0; index < probe_ping_count; ++index) stream_->send_datagram(ping_);

@@ -242,9 +242,11 @@ TimePoint Uplink::poll_transport(TimePoint now) {
   if (selector_.poll(tcp_dialer_.is_answered(now), now)) send_due_pings();
   const bool needs_connection = selector_.needs_tcp_connection();
   if (!needs_connection) tcp_dialer_.stop_dialing();
-  const bool has_new_connection = needs_connection && tcp_dialer_.poll(now);
+  tcp_dialer_.set_stalled(transport_ == ChannelTransport::tcp && environment_.is_stalled(channel_), now);
+  if (needs_connection) tcp_dialer_.poll(now);
   if (tcp_dialer_.has_working_connection()) tcp_cursor_.restart_round();
   if (DatagramStream* stream = tcp_dialer_.get_stream()) stream->flush();
+  const bool has_new_connection = tcp_dialer_.take_connect_event();
   const bool has_new_transport = std::exchange(transport_, selector_.get_transport()) != selector_.get_transport();
   const bool is_tcp = transport_ == ChannelTransport::tcp;
   if (has_new_transport)

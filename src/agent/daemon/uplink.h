@@ -25,6 +25,8 @@ struct UplinkEnvironment {
   BundleId bundle_id{};
   // Called from flush() when the channel changes its transport or its TCP connection.
   std::function<void(ChannelIndex, ChannelTransport, TimePoint)> set_transport = [](auto...) {};
+  // Returns whether the channel's receipts are overdue.
+  std::function<bool(ChannelIndex)> is_stalled = [](ChannelIndex) { return false; };
 };
 
 // The sockets of one channel: its current UDP port, recent ones on which answers may still arrive, and a TCP connection

@@ -18,7 +18,9 @@ struct ProfileArguments {
 
 Report run_profile_set(const CommandHost& host, ProfileChange change) {
   change.text = read_input_file(change.origin).str();
-  validate_profile(change);
+  // An export that has failed must not reset all of the profile's sites.
+  if (validate_profile(change).empty())
+    throw std::invalid_argument(change.origin + ": the file is empty; a profile without settings needs a comment");
   const SiteProfile profile = set_profile(host.connect_to_group().ledger, change);
   return {describe_profile(profile), fmt::format("the profile {} has version {}\n", profile.name, profile.version)};
 }

@@ -45,7 +45,7 @@ std::string format_worker_count(const GroupPlan& plan) {
 
 std::string format_gateway_thread_count(const GroupPlan& plan) {
   return format_thread_count(plan,
-                             {"gateway_settings", &GroupPlan::gateway_settings, "threads", &HostPlan::is_gateway, 3});
+                             {"gateway_settings", &GroupPlan::gateway_settings, "threads", &HostPlan::is_gateway, 2.4});
 }
 
 }  // namespace stackbond

@@ -148,7 +148,9 @@ void OutageRecorder::add_outage(GatewayId gateway_id, int64_t start_unix_ms, Tim
     outage.set_gateway_id(to_underlying(gateway_id));
     outage.set_start_unix_ms(start_unix_ms);
   }
+  // In a full list the last one covers this too. A gap is reported at its end, so it can have begun earlier.
   ledger::ShardOutage& outage = pending_outages_.back();
+  outage.set_start_unix_ms(std::min(outage.start_unix_ms(), start_unix_ms));
   outage.set_end_unix_ms(std::max({outage.end_unix_ms(), start_unix_ms, to_unix_ms(end_time)}));
 }
 

@@ -316,22 +316,22 @@ __noinline int update_flow(__u64 hash, __u32 size, __u64 now) {
   return time <= now + sparse_burst_ns;
 }
 
-// Admits `count` packets if the bundle has share left, and then charges `interval` for each. The first drop after a
-// packet costs half of `interval`, so the heavy bundles leave room for those near the share. The lowest bit marks that
-// drop.
+// Admits `count` packets if the bundle has share left, and then charges `interval` for each. The first three drops
+// after a packet each cost two thirds of `interval`, which gives get_admitted_share_fraction(). The two lowest bits of
+// share_time_ns count those drops.
 static __always_inline int admit_to_share(struct core_slot* slot, __u64 burst, __u64 interval, __u32 count,
                                           int is_sparse, __u64 now) {
   const __u64 start_time = get_maximum(slot->share_time_ns + burst, now) - burst;
   if (start_time > (is_sparse ? now + 2 * sparse_burst_ns : now)) {
-    if ((start_time & 1) == 0 && start_time + interval / 2 < now + sparse_burst_ns)
-      slot->share_time_ns = (start_time + interval / 2) | 1;
+    const __u64 charged_time = start_time + (interval / 6 << 2) + 1;
+    if ((start_time & 3) != 3 && charged_time < now + sparse_burst_ns) slot->share_time_ns = charged_time;
     return 0;
   }
   const __u64 duration = count * (is_sparse && interval > sparse_interval_ns ? sparse_interval_ns : interval);
   // A large aggregate must leave the sparse flows their part.
   const __u64 end_time =
       is_sparse || start_time + duration < now + sparse_burst_ns ? start_time + duration : now + sparse_burst_ns;
-  slot->share_time_ns = end_time & ~1ULL;
+  slot->share_time_ns = end_time & ~3ULL;
   return 1;
 }
 

@@ -71,7 +71,8 @@ bool DownstreamSender::add_flow_packet(FencedBundle& bundle, const FlowIdentity&
   const size_t share = trunk.queued_cost < limit ? SIZE_MAX : std::max(min_bundle_share, limit / trunk.queue_count);
   if (!bundle.queue->add_flow_packet(flow, packet, share, now)) return false;
   // A packet that waits for less than a heartbeat lies within the outage if this gateway fails.
-  if (bundle.queue->get_packet_count() > 1 && trunk.queued_cost > brief_window_count * trunk.window.get_recent_size())
+  if (bundle.queue->get_packet_count() > 1 &&
+      trunk.queued_cost > brief_window_count * trunk.window.get_target_delay_size())
     bundle.mark_urgent();
   trunk.queued_cost += cost;
   peak_cost_ = std::max(peak_cost_, total_cost_ += cost);

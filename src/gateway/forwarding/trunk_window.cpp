@@ -11,6 +11,9 @@ constexpr double growth_headroom = 1.25;
 // A full window grows by this factor in a round in which the owner has emptied it, and shrinks by it otherwise.
 constexpr double fine_step = 1.06;
 constexpr double free_growth_factor = 1.5;
+// Twice the supported round trip between zones. A longer one is a queue in the network, which TCP would fill until the
+// hosts' heartbeats time out (journal/distant_trunks.md).
+constexpr Duration max_path_round_trip = 60ms;
 
 }  // namespace
 
@@ -35,16 +38,20 @@ bool TrunkWindow::record_credit(const trunk::Credit& credit, TimePoint now) {
 }
 
 void TrunkWindow::finish_round(const StreamPathState& path, TimePoint now) {
-  path_round_trip_ = path.round_trip;
+  path_round_trip_ = std::min(path.round_trip, max_path_round_trip);
   const Duration target = get_target();
   const Duration duration = now - round_.start_time;
   auto size = static_cast<double>(size_);
   const double target_size =
       static_cast<double>(handled_bytes_ - round_.start_bytes) * to_seconds(target) / to_seconds(duration);
-  const bool has_bottleneck = round_.is_owner_saturated || path.unsent_size > size_ / 4;
+  const bool is_path_congested = path.round_trip > target;
+  const bool has_bottleneck = is_path_congested || round_.is_owner_saturated || path.unsent_size > size_ / 4;
   late_round_count_ = has_bottleneck && round_.standing_delay > target ? late_round_count_ + 1 : 0;
   if (!has_bottleneck) {
     if (round_.is_limited) size *= free_growth_factor;
+  } else if (is_path_congested && late_round_count_ > 0) {
+    size = std::min(target_size, size);
+    recent_size_ /= 2;
   } else if (late_round_count_ >= min_late_round_count) {
     size = std::clamp(target_size, size / 2, size);
   } else if (round_.is_limited) {

@@ -35,6 +35,10 @@ class TrunkWindow {
   }
   // Follows a smaller window only within about a second, because a stall of the owner says little about its rate.
   [[nodiscard]] size_t get_recent_size() const { return recent_size_; }
+  // Returns the part of that which the trunk carries in `target_delay`. The rest fills the path.
+  [[nodiscard]] size_t get_target_delay_size() const {
+    return recent_size_ * target_delay.count() / get_target().count();
+  }
 
  private:
   struct Transmission {

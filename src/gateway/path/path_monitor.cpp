@@ -29,8 +29,10 @@ bool is_lossy_router(const RouterPath& ipv4, const RouterPath& ipv6) {
   return !ipv4.is_suspected() && (ipv6.has_silent_flows() || ipv6.get_state() == PathState::down);
 }
 
-management::PathStatus::State to_reported_state(PathState state) {
-  switch (state) {
+// A dead member may be why the routes are missing, and a thread without a role only remembers their failure.
+management::PathStatus::State get_reported_state(const RouterPath& path) {
+  if (path.has_silent_flows() && path.get_link_series().is_returning()) return management::PathStatus::PARTIAL;
+  switch (path.get_state()) {
     case PathState::down:
       return management::PathStatus::DOWN;
     case PathState::unrouted:
@@ -304,7 +306,7 @@ void PathMonitor::fill_status(management::GatewayStatus& status) const {
     management::PathStatus& output = *status.mutable_paths(static_cast<int>(number));
     output.set_router(core_port_.get_router_name(path.get_label().router_index));
     output.set_is_ipv6(!path.get_label().is_ipv4);
-    output.set_state(std::max(output.state(), to_reported_state(path.get_state())));
+    output.set_state(std::max(output.state(), get_reported_state(path)));
     output.set_sent_probes(output.sent_probes() + path.get_sent_count());
     output.set_lost_probes(output.lost_probes() + path.get_lost_count());
   }

@@ -6,10 +6,17 @@ namespace {
 // In rounds, for an address whose probes return. A previous holder forwards while the block probes reach it.
 constexpr uint64_t block_probe_interval = 8;
 constexpr uint64_t standby_probe_interval = 32;
+// A late router still applies the route changes from before a tenure, so a new holder probes in every round.
+constexpr uint64_t new_holder_round_count = count_rounds(timing::resume_limit);
 // For an address that has been silent for a whole window.
 constexpr uint64_t silent_probe_interval = 4;
 constexpr size_t max_blocks_per_round = 4;
 constexpr size_t max_probe_gap_count = 16;
+
+void append_probe_gap(const ProbeGap& gap, std::vector<ProbeGap>& gaps) {
+  if (gaps.size() < max_probe_gap_count) return gaps.push_back(gap);
+  gaps.back() = {gaps.back().start_time, gap.end_time, /*has_loss=*/true};
+}
 
 }  // namespace
 
@@ -23,6 +30,7 @@ bool ShardProbes::set_probing(const std::vector<PoolBlock>& blocks, ShardProbing
     addresses_[is_ipv4] = list_probe_addresses(blocks, is_ipv4);
     if (addresses_[is_ipv4].size() > UINT8_MAX) addresses_[is_ipv4].resize(UINT8_MAX);
   }
+  if (!is_held()) tenure_start_round_ = rounds_.get_round();
   probing_ = probing;
   for (Route& route : routes_) {
     if (!keeps_blocks) route.block.block_index = route.standby.block_index = 0;
@@ -81,18 +89,26 @@ void ShardProbes::write_address_probes(size_t path_number, ProbeKind kind, Probe
   AddressProbes& probes = is_block ? route.block : route.standby;
   const bool has_primary_probe = path.has_written_primary_probe(shard_id_, kind);
   const uint64_t phase = rounds_.get_round() + to_underlying(shard_id_);
+  const bool is_takeover =
+      is_block && (!is_held() || rounds_.get_round() < tenure_start_round_ + new_holder_round_count);
   const bool is_due = phase % (is_block ? block_probe_interval : standby_probe_interval) == 0 ||
-                      !probes.series.is_returning() || probes.series.get_silent_round_count() > 0 ||
-                      (is_block && !is_held());
+                      !probes.series.is_returning() || probes.series.get_silent_round_count() > 0 || is_takeover;
   if (!is_due && !has_primary_probe) return;
   probes.series.record_send();
   if (is_block) route.arrivals.record_send();
   const ProbeSeries& arrivals = is_block ? route.arrivals : probes.series;
   if (arrivals.is_returning()) {
     if (!has_primary_probe) writer.write_probe(make_target(path_number, kind, probes.block_index));
+    // A gateway that lacks a later pool may still get the packets of the earlier ones.
+    for (size_t index = 0; is_takeover && index < std::min<size_t>(probes.block_index, max_blocks_per_round); ++index)
+      writer.write_probe(make_target(path_number, kind, index));
     return;
   }
   if (arrivals.get_silent_round_count() > int{ProbeRounds::max_age} && phase % silent_probe_interval != 0) return;
+  // The holder may have failed before it announced a new pool. That block's probes would return at once, while the
+  // routers still send the other blocks' packets to the holder.
+  if (is_block && route.standby.series.is_returning())
+    return writer.write_probe(make_target(path_number, kind, route.standby.block_index));
   const size_t block_count = get_addresses(path.get_label().is_ipv4).size();
   for (size_t index = 0; index < std::min(block_count, max_blocks_per_round); ++index) {
     // Each value lasts for silent_probe_interval rounds, so that slow probes skip no block.
@@ -110,6 +126,13 @@ void ShardProbes::record_return(const ProbeLabel& label, uint64_t age, bool is_f
   if (!arrivals.is_returning()) probes.block_index = label.block_index;
   if (label.kind == ProbeKind::block) route.arrivals.record_return(age, label.flow);
   if (is_forwarded) return;
+  if (label.kind == ProbeKind::block && label.block_index < probes.block_index) {
+    // The later block's returns have not shown where this one's packets went.
+    probes.block_index = label.block_index;
+    const TimePoint send_time = rounds_.get_send_time(age);
+    if (covered_time_ != distant_past && probes.series.is_returning() && probes.returns.start_time < send_time)
+      append_probe_gap({probes.returns.start_time, std::max(send_time, covered_time_ + 1ms), /*has_loss=*/true}, gaps_);
+  }
   const uint64_t round = rounds_.get_round() - age;
   if (round > probes.returned_round) {
     bool has_gap = probes.returned_round == 0 || probes.series.has_failed();
@@ -174,8 +197,7 @@ void ShardProbes::record_covered_round(TimePoint send_time) {
   covered_time_ = send_time;
   loss_start_time_ = no_deadline;
   if (!gap.has_loss && gap.start_time >= gap.end_time - max_unlisted_gap) return;
-  if (gaps_.size() < max_probe_gap_count) return gaps_.push_back(gap);
-  gaps_.back() = {gaps_.back().start_time, gap.end_time, /*has_loss=*/true};
+  append_probe_gap(gap, gaps_);
 }
 
 std::optional<ShardProbes::Candidate> ShardProbes::find_candidate(size_t path_number) const {

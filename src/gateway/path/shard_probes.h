@@ -88,6 +88,8 @@ class ShardProbes {
   std::vector<Route> routes_;
   // When the first block probes were written, or no_deadline.
   TimePoint start_time_ = no_deadline;
+  // Valid while the shard is held.
+  uint64_t tenure_start_round_ = 0;
   // The next one to judge.
   uint64_t round_ = 0;
   TimePoint covered_time_ = distant_past;

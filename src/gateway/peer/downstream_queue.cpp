@@ -3,7 +3,9 @@
 namespace stackbond {
 
 void DownstreamQueue::accept_packet(const TimedPacket& packet) {
-  if (is_bypassed_) {
+  if (packet.earliest_time < min_packet_time_) {
+    drop_packet(packet);
+  } else if (is_bypassed_) {
     context_.forwarder.forward_packets({&packet.bytes, 1});
   } else if (!queue_.add_packet(packet)) {
     drop_packet(packet);
@@ -30,6 +32,19 @@ void DownstreamQueue::release_packets(size_t count) {
 }
 
 void DownstreamQueue::drop_packets_before(TimePoint time) {
+  if (get_earliest_time() >= time) return;
+  take_packets(size(), [&](const TimedPacket& packet) {
+    if (packet.earliest_time < time || !queue_.add_packet(packet)) drop_packet(packet);
+  });
+}
+
+void DownstreamQueue::reject_packets_before(TimePoint time) {
+  drop_packets_before(time);
+  min_packet_time_ = std::max(min_packet_time_, std::min(time, context_.now));
+}
+
+void DownstreamQueue::drop_expired_packets(Duration max_age) {
+  const TimePoint time = context_.now - max_age;
   for (; !empty() && queue_.get_first_packet().earliest_time < time; queue_.remove_first_packet())
     drop_packet(queue_.get_first_packet());
   if (empty()) unreleased_count_ = SIZE_MAX;

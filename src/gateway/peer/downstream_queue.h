@@ -21,6 +21,10 @@ class DownstreamQueue final : public FlowSequencer::Output {
   // any arrival rate.
   void release_packets(size_t count);
   void drop_packets_before(TimePoint time);
+  // Also drops those that are added later, such as the ones that still wait in the FlowSequencer.
+  void reject_packets_before(TimePoint time);
+  // Only bounds the queue. The packets of different flows are not in the order of their times, so older ones can stay.
+  void drop_expired_packets(Duration max_age);
   // Removes the first `count` packets. `handle_packet` may add packets, and must count those that it drops.
   template <typename Handler>
   void take_packets(size_t count, const Handler& handle_packet) {
@@ -30,6 +34,7 @@ class DownstreamQueue final : public FlowSequencer::Output {
 
   [[nodiscard]] bool empty() const { return queue_.empty(); }
   [[nodiscard]] size_t size() const { return queue_.size(); }
+  [[nodiscard]] TimePoint get_min_packet_time() const { return min_packet_time_; }
   [[nodiscard]] TimePoint get_earliest_time() const { return queue_.get_earliest_time(); }
 
  private:
@@ -37,6 +42,7 @@ class DownstreamQueue final : public FlowSequencer::Output {
   ShardCounters& counters_;
   PacketQueue queue_;
   bool is_bypassed_ = false;
+  TimePoint min_packet_time_ = distant_past;
   // The size after the latest release, if that left any packet.
   size_t unreleased_count_ = SIZE_MAX;
 };

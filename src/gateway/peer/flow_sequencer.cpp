@@ -104,6 +104,7 @@ bool FlowSequencer::resolve_first_packet(TimePoint now) {
   ListNode& node = nodes_.front();
   Flow& flow = flows_.at(node.flow_key);
   if (flow.has_overtaken(packet) || packet.latest_time < now - max_packet_age) {
+    flow.return_time = flow.passed_latest_time;
     flow.first_index = node.next_index;
     node.source = SourceId::none;
     output_.drop_packet(packet);

@@ -61,7 +61,7 @@ class FlowSequencer {
     [[nodiscard]] bool has_overtaken(const TimedPacket& packet) const {
       const TimePoint time = packet.estimate_arrival_time();
       return passed_earliest_time > time + (was_idle ? 0s : max_path_skew) ||
-             passed_arrival_time > time + max_path_skew;
+             passed_arrival_time > time + max_path_skew || packet.earliest_time < return_time;
     }
 
     // It is `none` until a packet has shown where the core sends the flow.
@@ -71,6 +71,9 @@ class FlowSequencer {
     TimePoint passed_latest_time = distant_past;
     // The latest arrival at the core port among them, which is exact.
     TimePoint passed_arrival_time = distant_past;
+    // passed_latest_time when a packet was last found to be overtaken. The passed ones were then no tail of a slower
+    // path, so they may also have overtaken that packet's successors.
+    TimePoint return_time = distant_past;
     // The list of its packets in `queue_`, and their lowest latest_time.
     uint64_t first_index = no_index;
     uint64_t last_index = no_index;

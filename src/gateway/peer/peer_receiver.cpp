@@ -96,8 +96,10 @@ void PeerReceiver::handle_record(Peer& peer, const peer::ForwardedPacket& record
   // A new connection's first marker can be late, which makes its packets seem later than they are.
   const TimePoint min_arrival_time = TimePoint(Duration(record.latest_time) + peer.min_clock_offset);
   const TimePoint time = packet.estimate_arrival_time();
-  if (std::min(time, min_arrival_time) < peer.min_packet_time || time < context_.now - FlowSequencer::max_packet_age)
-    return output_.drop_packet(packet);
+  const bool is_older = std::min(time, min_arrival_time) < peer.min_packet_time;
+  // The core port's packets that have passed since then were no tail of a slower path.
+  if (is_older && !std::exchange(peer.has_had_older_packet, true)) peer.min_packet_time += FlowSequencer::max_path_skew;
+  if (is_older || time < context_.now - FlowSequencer::max_packet_age) return output_.drop_packet(packet);
   sequencer_.add_packet(peer.source, packet);
 }
 

@@ -54,6 +54,7 @@ class PeerReceiver {
     // The bounds of this thread's clock minus the peer's.
     Duration min_clock_offset{};
     peer::ClockOffsetBound max_clock_offset;
+    bool has_had_older_packet = false;
     bool has_ended = false;
   };
 

@@ -73,7 +73,7 @@ AcquiringRole::AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> pred
   // The previous holder may have delivered later packets than those that arrived before it stopped, or during a stall.
   const TimePoint stop_time = source_ == ledger::ShardRecord::REPLICA ? shard.last_grant_time : distant_past;
   if (!predecessor_)
-    shard.packets.drop_packets_before(std::max(stop_time, shard.context.health.get_stale_packet_time()));
+    shard.packets.reject_packets_before(std::max(stop_time, shard.context.health.get_stale_packet_time()));
   if (!predecessor_) shard.peer_receiver.record_takeover(previous_holder_id_);
   shard.start_reading_notices();
   if (!shard.record.is_committing()) propose_tenure();
@@ -153,7 +153,7 @@ TimePoint AcquiringRole::poll() {
   if (is_awaiting_route_proof()) has_route_proof_ = has_every_route();
   const TimePoint settling_time = find_settling_time();
   if (now < settling_time) return std::min(link_deadline, settling_time);
-  shard_.packets.drop_packets_before(find_downstream_start_time());
+  shard_.packets.reject_packets_before(find_downstream_start_time());
   for (const ledger::ShardLease& lease : shard_.record.get_record().earlier_leases()) {
     if (predecessor_ || lease.holder_id() != to_underlying(previous_holder_id_) || is_removed(lease.holder_id()))
       continue;

@@ -8,7 +8,11 @@ namespace {
 constexpr Duration holder_silence_timeout = standby::takeover_delay + standby::heartbeat_interval;
 // Three keepalives of a holder that awaits the result of its handover.
 constexpr Duration handover_silence_timeout = 3s;
-constexpr size_t max_clock_offset_count = 16;
+
+template <typename Record>
+TimePoint decode_accounted_time(const Record& record) {
+  return standby::decode_age(record.accounted_age, TimePoint(Duration(record.min_standby_time)));
+}
 
 }  // namespace
 
@@ -16,10 +20,9 @@ HolderLink::HolderLink(ShardState& shard, const SocketAddress& address)
     : shard_(shard),
       tenure_(shard.record.get_tenure()),
       stream_(shard.context, address, StreamPurpose::standby,
-              standby::StandbyRecords::encode_message(
-                  standby::Offer{shard.id, shard.get_self_id(), tenure_, shard.get_health()}),
-              [this](ByteView message) { return handle_message(message); }),
-      heartbeat_time_(shard.context.now) {}
+              standby::StandbyRecords::encode_message(standby::Offer{
+                  shard.id, shard.get_self_id(), tenure_, shard.get_health(), peer::encode_time(shard.context.now)}),
+              [this](ByteView message) { return handle_message(message); }) {}
 
 bool HolderLink::handle_message(ByteView message) {
   if (message.empty()) stream_.send_message({});
@@ -29,10 +32,7 @@ bool HolderLink::handle_message(ByteView message) {
 
 void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   const ShardContext& context = shard_.context;
-  update_heartbeat_time(heartbeat);
-  // A heartbeat that has waited during a stall of this thread has an unknown age.
-  if (context.now >= context.health.get_stale_packet_time())
-    shard_.accounted_time = standby::decode_age(heartbeat.accounted_age, heartbeat_time_ - round_trip_);
+  shard_.accounted_time = decode_accounted_time(heartbeat);
   shard_.last_grant_time = context.now;
   shard_.start_reading_notices();
   if (heartbeat.is_replica_complete) shard_.replicated_tenure = tenure_;
@@ -40,18 +40,10 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   standby::Grant grant{.send_time = heartbeat.send_time,
                        .record_revision = static_cast<uint64_t>(confirmed_revision_),
                        .has_complete_replica = heartbeat.is_replica_complete && shard_.notices->is_loaded(),
-                       .health = shard_.get_health()};
+                       .health = shard_.get_health(),
+                       .standby_time = peer::encode_time(context.now)};
   if (shard_.record.is_committing()) grant.health.has_quorum = false;
   stream_.send_message(standby::StandbyRecords::encode_message(grant));
-}
-
-// TCP may have retransmitted the heartbeat. The recent one with the least delay gives the offset between the clocks.
-void HolderLink::update_heartbeat_time(const standby::Heartbeat& heartbeat) {
-  const Duration send_time(heartbeat.send_time);
-  if (clock_offsets_.size() == max_clock_offset_count) clock_offsets_.erase(clock_offsets_.begin());
-  clock_offsets_.push_back(shard_.context.now.time_since_epoch() - send_time);
-  heartbeat_time_ = TimePoint(send_time + std::ranges::min(clock_offsets_));
-  round_trip_ = std::min(Duration(heartbeat.round_trip), standby::response_timeout);
 }
 
 void HolderLink::handle_record(const standby::Handover& handover) {
@@ -60,15 +52,8 @@ void HolderLink::handle_record(const standby::Handover& handover) {
   if (!shard_.peer_forwarder.is_connected())
     shard_.packets.drop_packets_before(phase_time_ - Duration(handover.core_silence_duration));
   shard_.peer_receiver.expect_forwarder(shard_.record.get_holder_id());
-  // The record has no send time. It was sent after the last heartbeat, so this bound holds for any delay.
-  const TimePoint min_accounted_time =
-      std::max(shard_.accounted_time, standby::decode_age(handover.accounted_age, heartbeat_time_ - round_trip_));
-  if (phase_time_ >= shard_.context.health.get_stale_packet_time())
-    shard_.accounted_time = standby::decode_age(handover.accounted_age, phase_time_);
+  shard_.accounted_time = decode_accounted_time(handover);
   has_unlisted_outage_ = shard_.accounted_time < phase_time_ - 2 * standby::heartbeat_interval;
-  // For a prompt handover without an outage, the bound would only make the route change look slow.
-  if (has_unlisted_outage_ || phase_time_ > heartbeat_time_ + standby::heartbeat_interval)
-    shard_.accounted_time = std::min(shard_.accounted_time, min_accounted_time);
   shard_.replicated_tenure = tenure_;
   shard_.context.forwarder.import_handover(shard_.id, handover, shard_.context.now);
 }

@@ -43,7 +43,6 @@ class HolderLink {
     shard_.replicator.import_bundle(state);
   }
   void handle_record(const standby::Handover& handover);
-  void update_heartbeat_time(const standby::Heartbeat& heartbeat);
   void confirm_revision();
   void set_phase(Phase phase);
   [[nodiscard]] TimePoint get_silence_deadline() const;
@@ -51,11 +50,6 @@ class HolderLink {
   ShardState& shard_;
   Incarnation tenure_;
   OutgoingStream stream_;
-  // The send time of the last heartbeat, on this host's clock. It is too late by less than `round_trip_`.
-  TimePoint heartbeat_time_;
-  Duration round_trip_{};
-  // The arrival time minus Heartbeat::send_time, for the most recent heartbeats.
-  std::vector<Duration> clock_offsets_;
   // A read that began after the shard's record had `probed_revision_`. Its answer confirms that revision.
   std::optional<ScopedWatch> ledger_probe_;
   Revision probed_revision_ = 0;

@@ -11,6 +11,8 @@ constexpr Duration resumption_timeout = standby::lease_duration;
 // A handover stalls the shard until the successor's commit. It therefore starts only this soon after a commit that has
 // applied and that the successor has read.
 constexpr Duration max_test_commit_age = timing::silence_timeout;
+// Between zones, the commit, the successor's read and its grant also take this many round trips.
+constexpr int round_trips_per_test_commit = 6;
 // How long a draining holder without a standby waits for an offer.
 constexpr Duration standby_search_timeout = 2 * standby::lease_duration;
 // A stall that is long enough for the watchdog to withdraw the routes leaves at most this much of the lease.
@@ -115,7 +117,7 @@ TimePoint HolderRole::release_queued_packets() {
   if (shard_.packets.empty()) return no_deadline;
   // A successor may have older packets of the same flows, and an owner may not have read its takeover.
   if (!may_forward_downstream() && !context_.is_stopping) {
-    shard_.packets.drop_packets_before(context_.now - FlowSequencer::max_packet_age);
+    shard_.packets.drop_expired_packets(FlowSequencer::max_packet_age);
     return no_deadline;
   }
   const bool is_behind = context_.core_lag > 0s || context_.forwarder.has_full_trunk();
@@ -143,10 +145,11 @@ void HolderRole::handle_offer(StreamId stream_id, SecureStream& stream, const st
     link_ = std::make_unique<StandbyLink>(shard_, stream_id, stream, offer);
     return;
   }
-  // An overloaded holder copies its state to another gateway only if that is fitter.
+  // An overloaded holder copies its state to another gateway only if that is fitter, or will take the shard.
+  const bool is_return = is_outranked_by(offer.gateway_id) && !offer.health.is_overloaded;
   const StandbyOrder named_order(
       shard_.record.get_record().standby_fitness(),
-      context_.own_health.is_overloaded ? 0 : shard_.get_standby_rank(shard_.record.get_standby_id()));
+      context_.own_health.is_overloaded && !is_return ? 0 : shard_.get_standby_rank(shard_.record.get_standby_id()));
   if (is_current && shard_.record.get_standby_id() != GatewayId{} && order < named_order)
     outranked_revision_ = shard_.record.get_revision();
   stream.send_message(standby::HolderRecords::encode_message(standby::Refusal{}));
@@ -154,6 +157,11 @@ void HolderRole::handle_offer(StreamId stream_id, SecureStream& stream, const st
 
 StandbyOrder HolderRole::get_standby_order(GatewayId gateway_id, const GatewayHealth& health) const {
   return {rate_standby(health, context_.own_health), shard_.get_standby_rank(gateway_id)};
+}
+
+bool HolderRole::is_outranked_by(GatewayId gateway_id) const {
+  const ShardDirectory& directory = context_.directory;
+  return directory.get_rank(shard_.id, gateway_id) < directory.get_rank(shard_.id, shard_.get_self_id());
 }
 
 void HolderRole::close_link() {
@@ -171,7 +179,7 @@ bool HolderRole::has_responsive_standby() const {
 bool HolderRole::is_unreachable() const {
   return !link_ && context_.health.measure_trunk_absence() > standby::lease_duration &&
          context_.health.measure_silence(std::max(start_time_, standby_grant_time_)) > standby::lease_duration &&
-         context_.store.has_quorum() && context_.directory.get_gateway_count() > 1;
+         context_.directory.get_gateway_count() > 1;
 }
 
 PlacementInput HolderRole::collect_placement_input() const {
@@ -198,17 +206,15 @@ PlacementInput HolderRole::collect_placement_input() const {
   }
   if (!link_ || link_->is_closed() || context_.is_stopping) return input;
   const GatewayId id = link_->get_standby_id();
-  const ShardDirectory& directory = context_.directory;
-  input.peer = {
-      .id = id,
-      .health = link_->get_grant().health,
-      .has_complete_replica = link_->get_grant().has_complete_replica,
-      .responsive_duration =
-          has_responsive_standby() ? std::optional(now - link_->get_responsive_time()) : std::nullopt,
-      .has_recent_grant = now - link_->get_grant_time() < standby::response_timeout,
-      .outranks_holder = directory.get_rank(shard_.id, id) < directory.get_rank(shard_.id, shard_.get_self_id()),
-      .is_first_choice =
-          is_vacant && (link_->get_start_time() >= shard_.change_time || shard_.get_standby_rank(id) == 0)};
+  input.peer = {.id = id,
+                .health = link_->get_grant().health,
+                .has_complete_replica = link_->get_grant().has_complete_replica,
+                .responsive_duration =
+                    has_responsive_standby() ? std::optional(now - link_->get_responsive_time()) : std::nullopt,
+                .has_recent_grant = now - link_->get_grant_time() < standby::response_timeout,
+                .outranks_holder = is_outranked_by(id),
+                .is_first_choice =
+                    is_vacant && (link_->get_start_time() >= shard_.change_time || shard_.get_standby_rank(id) == 0)};
   return input;
 }
 
@@ -234,7 +240,8 @@ void HolderRole::apply_placement(const Placement& placement) {
 
 bool HolderRole::prepare_planned_handover() {
   if (!shard_.packets.empty() || shard_.record.is_committing()) return false;
-  if (context_.now - test_commit_time_ < max_test_commit_age)
+  const Duration round_trip = std::min(link_->get_grant_time() - link_->get_lease_start(), standby::heartbeat_interval);
+  if (context_.now - test_commit_time_ < max_test_commit_age + round_trips_per_test_commit * round_trip)
     return link_->get_grant().record_revision >= static_cast<uint64_t>(shard_.record.get_revision());
   test_commit_time_ = context_.now;
   shard_.record.commit_record(shard_.record.get_record());
@@ -250,7 +257,7 @@ void HolderRole::start_handover(HandoverReason reason) {
       (reason == HandoverReason::core_path_degraded && context_.path.depends_on_forwarder())) {
     context_.health.start_hold_down();
   }
-  is_suspending_ = true;
+  handover_reason_ = reason;
   context_.forwarder.suspend_shard(shard_.id, context_.now, is_planned(reason) ? planned_suspension_timeout : 0s);
 }
 

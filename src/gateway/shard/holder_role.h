@@ -22,11 +22,12 @@ class HolderRole {
   [[nodiscard]] TimePoint get_lease_deadline() const { return lease_.get_deadline(); }
   [[nodiscard]] bool has_selected_voters() const { return lease_.has_selected_voters(); }
   [[nodiscard]] bool may_be_replaced() const;
-  // Returns whether no trunk and no standby reaches this holder, although it reaches servers and the ledger.
+  // Returns whether no trunk and no standby reaches this holder, although it may reach the witnesses.
   [[nodiscard]] bool is_unreachable() const;
   // Returns whether it has lost its lease, and reaches neither the ledger nor enough witnesses for another.
   [[nodiscard]] bool is_outvoted() const;
-  [[nodiscard]] bool is_suspending() const { return is_suspending_; }
+  [[nodiscard]] bool is_suspending() const { return handover_reason_.has_value(); }
+  [[nodiscard]] std::optional<HandoverReason> get_handover_reason() const { return handover_reason_; }
   // Returns whether the owners have suspended their trunks for a handover, or have had the time to.
   [[nodiscard]] bool is_suspended() const;
   // Returns whether downstream packets must wait in ShardState::packets.
@@ -47,6 +48,7 @@ class HolderRole {
   [[nodiscard]] PlacementInput collect_placement_input() const;
   void apply_placement(const Placement& placement);
   [[nodiscard]] StandbyOrder get_standby_order(GatewayId gateway_id, const GatewayHealth& health) const;
+  [[nodiscard]] bool is_outranked_by(GatewayId gateway_id) const;
   void close_link();
   [[nodiscard]] bool has_standby_grant() const;
   // Returns whether this holder has lost its lease and the ledger.
@@ -71,7 +73,7 @@ class HolderRole {
   Revision outranked_revision_ = 0;
   // The latest commit that only tested the ledger.
   TimePoint test_commit_time_ = distant_past;
-  bool is_suspending_ = false;
+  std::optional<HandoverReason> handover_reason_;
 };
 
 }  // namespace stackbond

@@ -80,7 +80,7 @@ std::optional<HandoverReason> find_planned_move(const PlacementInput& input, con
       has_far_fewer_trunks(standby.working_trunk_count, holder.working_trunk_count)) {
     return std::nullopt;
   }
-  // A move would only add load.
+  // Overload loses probes, and would follow the shard.
   const bool has_overload = holder.is_overloaded || standby.is_overloaded;
   if (holder.path_quality == PathQuality::degraded && standby.stable_path_quality == PathQuality::full &&
       !input.awaits_late_routers && !has_overload) {
@@ -90,7 +90,8 @@ std::optional<HandoverReason> find_planned_move(const PlacementInput& input, con
   const bool is_return_due = peer.outranks_holder && *peer.responsive_duration >= return_delay &&
                              !standby.is_held_down && standby.stable_path_quality >= holder.path_quality &&
                              !has_far_fewer_trunks(standby.steady_trunk_count, holder.working_trunk_count);
-  return is_return_due && !has_overload ? std::optional(HandoverReason::placement) : std::nullopt;
+  // A holder can be overloaded by the shards that it has taken from the standby.
+  return is_return_due && !standby.is_overloaded ? std::optional(HandoverReason::placement) : std::nullopt;
 }
 
 }  // namespace

@@ -82,8 +82,8 @@ TimePoint Shard::forward_to_holder() {
   const bool may_forward = is_follower && !is_named_holder() && !context_.is_stopping;
   const TimePoint deadline = state_.peer_forwarder.poll(may_forward ? &state_.record : nullptr);
   // After a handover the packets may have waited for the commit.
-  if (is_follower && !has_retained_preference()) state_.packets.drop_packets_before(context_.now - max_forwarding_wait);
-  if (!is_serving()) state_.packets.drop_packets_before(context_.now - FlowSequencer::max_packet_age);
+  if (is_follower && !has_retained_preference()) state_.packets.drop_expired_packets(max_forwarding_wait);
+  if (!is_serving()) state_.packets.drop_expired_packets(FlowSequencer::max_packet_age);
   if (is_serving() || !state_.peer_forwarder.is_active()) {
     retained_routes_.reset();
   } else if (has_role<StandbyRole>() && select_role_announcement().preference == RoutePreference::backup) {
@@ -234,11 +234,18 @@ std::nullopt_t Shard::resume_tenure() {
   state_.counters.start_tenure(/*is_exact=*/true);
   // A draining holder waits for the standby's next offer.
   state_.change_time = context_.now;
-  return set_role<HolderRole>(served_tenure_, state_.get_self_id(), /*has_outage=*/false);
+  return start_serving(state_.get_self_id(), /*has_outage=*/false);
+}
+
+std::nullopt_t Shard::start_serving(GatewayId previous_holder_id, bool has_outage) {
+  set_role<HolderRole>(served_tenure_, previous_holder_id, has_outage);
+  if (unannounced_time_ > context_.now - timing::resume_limit) check_sources();
+  return std::nullopt;
 }
 
 std::nullopt_t Shard::finish_handover() {
-  const bool has_full_path = context_.path.get_quality() == PathQuality::full;
+  const bool has_full_path =
+      context_.path.get_quality() == PathQuality::full && !std::get<HandoverRole>(role_).had_no_path;
   retained_routes_ = {served_takeover_number_, context_.now + (has_full_path ? retained_preference_duration : 0s),
                       list_prefixes({RoutePreference::preferred})};
   state_.peer_forwarder.record_input();
@@ -269,10 +276,7 @@ std::optional<TimePoint> Shard::poll_role(AcquiringRole& role) {
   served_first_tenure_ = Incarnation{state_.record.get_record().first_tenure()};
   state_.counters.start_tenure(role.has_exact_state());
   served_takeover_number_ = state_.record.get_record().takeover_number();
-  const bool has_outage = role.has_outage();
-  set_role<HolderRole>(role.get_tenure(), role.get_previous_holder_id(), has_outage);
-  if (unannounced_time_ > context_.now - timing::resume_limit) check_sources();
-  return std::nullopt;
+  return start_serving(role.get_previous_holder_id(), role.has_outage());
 }
 
 std::optional<TimePoint> Shard::poll_role(HolderRole& role) {
@@ -290,7 +294,8 @@ std::optional<TimePoint> Shard::poll_role(HolderRole& role) {
   std::unique_ptr<StandbyLink> link = role.take_link();
   if (!link) return become_idle();
   link->hand_over();
-  return set_role<HandoverRole>(std::move(link), context_.now, lease_deadline);
+  const bool had_no_path = role.get_handover_reason() == HandoverReason::core_path_down;
+  return set_role<HandoverRole>(std::move(link), context_.now, lease_deadline, had_no_path);
 }
 
 std::optional<TimePoint> Shard::poll_role(HandoverRole& role) {
@@ -430,7 +435,7 @@ Shard::Announcement Shard::select_role_announcement() const {
     return {acquiring->has_exclusive_downstream() ? preferred : backup, true};
   }
   if (const auto* handover = std::get_if<HandoverRole>(&role_))
-    return {now < handover->lease_deadline ? preferred : backup};
+    return {handover->had_no_path ? none : now < handover->lease_deadline ? preferred : backup};
   if (!has_role<StandbyRole>() || !is_standby) return {};
   return {backup, true};
 }

@@ -17,6 +17,9 @@ struct HandoverRole {
   TimePoint start_time;
   // Another gateway may take over from then on, if the handover has not reached it.
   TimePoint lease_deadline;
+  // The core then uses the successor. If the path returned, this gateway's routes would take the flows back for too
+  // short a time to tell their order.
+  bool had_no_path = false;
 };
 
 //   Idle        -> Standby     the placement asks for an offer, the record names this gateway, or the holder is silent
@@ -138,6 +141,7 @@ class Shard {
   // Another holder may have delivered later packets than those that have waited for a tenure of this gateway.
   std::nullopt_t become_idle(bool keeps_packets = false);
   std::nullopt_t resume_tenure();
+  std::nullopt_t start_serving(GatewayId previous_holder_id, bool has_outage);
   std::nullopt_t finish_handover();
   // Returns whether no change of the role and no packet waits for a poll.
   [[nodiscard]] bool is_steady() const;

@@ -20,6 +20,7 @@ StandbyLink::StandbyLink(ShardState& shard, StreamId stream_id, SecureStream& st
       grant_{.health = offer.health},
       start_time_(context_.now),
       responsive_time_(context_.now) {
+  clock_offset_.add_message(offer.standby_time, context_.now);
   shard.replicator.restart_replica();
 }
 
@@ -34,7 +35,7 @@ void StandbyLink::handle_record(const standby::Grant& grant) {
   if (context_.now - lease_start_ > standby::response_timeout) responsive_time_ = context_.now;
   lease_start_ = std::min(TimePoint(Duration(grant.send_time)), context_.now);
   grant_time_ = context_.now;
-  round_trip_ = std::min(round_trip_.value_or(standby::response_timeout), grant_time_ - lease_start_);
+  clock_offset_.add_message(grant.standby_time, context_.now);
 }
 
 void StandbyLink::handle_record(const standby::HandoverCommitted& commit) {
@@ -71,8 +72,7 @@ TimePoint StandbyLink::poll_replication() {
   writer_.append_record(
       standby::Heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()),
                          shard_.replicator.is_replica_complete(), !context_.is_draining && !context_.store.has_quorum(),
-                         standby::encode_age(accounted_time, context_.now),
-                         static_cast<uint64_t>(round_trip_.value_or(0s).count())},
+                         standby::encode_age(accounted_time, context_.now), get_min_standby_time()},
       *stream_);
   return next_heartbeat_time_;
 }
@@ -89,6 +89,7 @@ void StandbyLink::hand_over() {
     handover.core_silence_duration = (context_.now - std::max(probe_time, context_.last_core_packet_time)).count();
   }
   handover.accounted_age = standby::encode_age(shard_.accounted_time, context_.now);
+  handover.min_standby_time = get_min_standby_time();
   send_bundles(SIZE_MAX);
   writer_.append_record(handover, *stream_);
   is_handed_over_ = true;
@@ -98,7 +99,7 @@ void StandbyLink::hand_over() {
   DownstreamQueue& packets = shard_.packets;
   const size_t waiting_count = packets.size();
   packets.set_bypassed(false);
-  const TimePoint earliest_time = context_.now - standby::response_timeout;
+  const TimePoint earliest_time = std::max(context_.now - standby::response_timeout, packets.get_min_packet_time());
   context_.forwarder.detach_shard(shard_.id, [&](BundleId bundle_id, ByteView bytes) {
     packets.accept_packet({bundle_id, bytes, earliest_time, context_.now, /*is_stale=*/false, /*hop_count=*/1});
   });

@@ -47,6 +47,9 @@ class StandbyLink {
   void handle_record(const standby::ForwardingStart& /*start*/) {}
   void handle_record(const standby::PositionReport& /*report*/) {}
   void handle_record(const standby::PositionRequest& /*request*/) {}
+  [[nodiscard]] uint64_t get_min_standby_time() const {
+    return peer::encode_time(context_.now - clock_offset_.get_offset(context_.now));
+  }
   TimePoint poll_replication();
   TimePoint send_keepalive();
   void send_bundles(size_t max_count);
@@ -63,7 +66,7 @@ class StandbyLink {
   TimePoint responsive_time_;
   TimePoint lease_start_ = distant_past;
   TimePoint grant_time_ = distant_past;
-  std::optional<Duration> round_trip_;
+  peer::ClockOffsetBound clock_offset_;
   TimePoint next_heartbeat_time_ = distant_past;
   int unanswered_heartbeat_count_ = 0;
   bool has_keepalive_answer_ = false;

@@ -46,7 +46,9 @@ struct Offer {
   GatewayId gateway_id{};
   Incarnation tenure{};
   GatewayHealth health;
-  STACKBOND_FIELDS(shard_id, gateway_id, tenure, health);
+  // The sender's clock in microseconds.
+  uint64_t standby_time = 0;
+  STACKBOND_FIELDS(shard_id, gateway_id, tenure, health, standby_time);
 };
 
 // The answer to a Heartbeat: the standby has not begun a takeover.
@@ -58,7 +60,9 @@ struct Grant {
   uint64_t record_revision = 0;
   bool has_complete_replica = false;
   GatewayHealth health;
-  STACKBOND_FIELDS(send_time, record_revision, has_complete_replica, health);
+  // As in an Offer.
+  uint64_t standby_time = 0;
+  STACKBOND_FIELDS(send_time, record_revision, has_complete_replica, health, standby_time);
 };
 
 // The records of peer_records.h follow.
@@ -109,9 +113,9 @@ struct Heartbeat {
   bool is_standby_required = false;
   // Of ShardState::accounted_time.
   std::optional<uint64_t> accounted_age;
-  // The lowest of the connection, in microseconds. The standby cannot measure how long a heartbeat was under way.
-  uint64_t round_trip = 0;
-  STACKBOND_FIELDS(send_time, is_replica_complete, is_standby_required, accounted_age, round_trip);
+  // A lower bound of the send time on the standby's clock, which holds for any delay in either direction.
+  uint64_t min_standby_time = 0;
+  STACKBOND_FIELDS(send_time, is_replica_complete, is_standby_required, accounted_age, min_standby_time);
 };
 
 struct BundleState {
@@ -140,7 +144,9 @@ struct Handover {
   std::optional<uint64_t> accounted_age;
   // For how many microseconds the core has sent the holder nothing, if its path is down.
   uint64_t core_silence_duration = 0;
-  STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, accounted_age, core_silence_duration);
+  // As in a Heartbeat.
+  uint64_t min_standby_time = 0;
+  STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, accounted_age, core_silence_duration, min_standby_time);
 };
 
 // After a Handover: the successor's commit, for a previous holder that cannot read the ledger. That closes the

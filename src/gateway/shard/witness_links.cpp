@@ -1,6 +1,7 @@
 #include "gateway/shard/witness_links.h"
 
 #include "gateway/shard/outgoing_stream.h"
+#include "gateway/shard/shard_lease.h"
 
 namespace stackbond {
 namespace {
@@ -112,9 +113,11 @@ void WitnessLinks::select_count_keepers() {
 }
 
 Bytes WitnessLinks::make_heartbeat(const Link& link) const {
+  const bool can_have_lease = context_.store.has_quorum() || context_.directory.get_gateway_count() == 1 ||
+                              responsive_ids_.size() >= get_witness_quorum(links_.size());
   witness::Heartbeat heartbeat{.send_time = static_cast<uint64_t>(context_.now.time_since_epoch().count()),
                                .sender = sender_,
-                               .is_unusable = !context_.can_serve(),
+                               .is_unusable = !context_.can_serve() || !can_have_lease,
                                .thread_index = context_.options.thread_index,
                                .thread_count = context_.options.thread_count};
   // The server may still read the heartbeat. A grant that this thread cannot read would only prevent a takeover.

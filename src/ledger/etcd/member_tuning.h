@@ -3,7 +3,7 @@
 #include <array>
 #include <chrono>
 
-// How every ledger member runs, under stackbond-ledger, in the lab and in tests. docs/ledger.md gives the reasons.
+// How every ledger member runs, under stackbond-ledger, in the lab and in tests. docs/ledger-recovery.md says why.
 namespace stackbond::etcd {
 
 inline constexpr std::array member_flags{

@@ -13,8 +13,11 @@ constexpr uint32_t ring_size = 8 << 20;
 // probe in vain, and one poll answers everything that a bundle has received. Only a flood reaches this budget, which
 // takes a few milliseconds.
 constexpr size_t max_datagrams_per_read = 2048;
-// On a thread that is short of CPU time, the calls and the tunnels must not wait for a whole budget.
-constexpr Duration max_normal_read_duration = 4ms;
+// On a thread that is short of CPU time, the calls and the tunnels must not wait for a whole budget. A read lasts for a
+// part of its datagrams' delay, because the polls between short reads would keep a late worker late.
+constexpr Duration min_normal_read_duration = 4ms;
+constexpr Duration max_normal_read_duration = 32ms;
+constexpr int read_duration_divisor = 16;
 
 static_assert(urgent_key_offset == worker_selector_offset);
 
@@ -60,14 +63,17 @@ bool WorkerEndpoint::read_lane(Lane lane) {
 }
 
 bool WorkerEndpoint::read_ring(Lane lane, TimePoint start_time) {
-  const TimePoint end_time = lane == Lane::urgent ? no_deadline : start_time + max_normal_read_duration;
   for (size_t count = 0; count < max_datagrams_per_read;) {
     const std::span<const ReceivedDatagram> datagrams = ring_->read_batch(lane);
     const TimePoint now = read_monotonic_clock();
     count += datagrams.size();
-    handle_batch_(datagrams, {empty_times_[static_cast<size_t>(lane)], now});
+    const ArrivalWindow window{empty_times_[static_cast<size_t>(lane)], now};
+    const Duration delay = datagrams.empty() ? 0ms : window.get_queue_delay(datagrams.front());
+    handle_batch_(datagrams, window);
     if (!ring_->release_batch()) return false;
-    if (now >= end_time) break;
+    const Duration max_duration =
+        std::clamp(delay / read_duration_divisor, min_normal_read_duration, max_normal_read_duration);
+    if (lane == Lane::normal && now - start_time >= max_duration) break;
   }
   return true;
 }
