@@ -71,7 +71,10 @@ void add_pool_commands(CLI::App& group, const CommandHost& host) {
   set->add_option_function<std::string>(
       "--name", [arguments](const std::string& name) { arguments->change.name = name; },
       "An empty one removes the name");
-  set->add_flag("--manual,!--automatic", arguments->change.is_manual, "Reserve it, or end that");
+  // CLI11 assigns false to a variable of an absent flag.
+  set->add_flag_function(
+      "--manual,!--automatic", [arguments](int64_t count) { arguments->change.is_manual = count > 0; },
+      "Reserve it, or end that");
   add_selecting_command("disable", "Give no further address of a pool to any subscriber",
                         [=] { return run_pool_change(get_ledger(), arguments->selector, {.is_disabled = true}); });
   add_selecting_command("enable", "Undo `disable`",
