@@ -13,6 +13,7 @@
 #include <list>
 #include <thread>
 
+#include "base/standard_error.h"
 #include "base/time.h"
 #include "net/socket_calls.h"
 #include "operations/report.h"
@@ -65,11 +66,19 @@ ApiRequest convert_request(http::request<http::string_body> message, const IpAdd
 std::optional<ApiResponse> describe_read_error(const beast::error_code& error) {
   if (error == http::error::body_limit)
     return make_error_response(413, fmt::format("the body exceeds {} bytes", HttpService::max_body_size));
-  if (error == http::error::header_limit)
+  if (error == http::error::header_limit || error == http::error::buffer_overflow)
     return make_error_response(431, fmt::format("the headers exceed {} bytes", HttpService::max_head_size));
   if (error.category() != make_error_code(http::error::bad_method).category() || error == http::error::end_of_stream)
     return std::nullopt;
   return make_error_response(400, "the request is not HTTP: " + error.message());
+}
+
+ApiResponse call_handler(const HttpService::Handler& handle_request, const ApiRequest& request) {
+  try {
+    return handle_request(request);
+  } catch (const std::exception& error) {
+    return make_error_response(500, error.what());
+  }
 }
 
 // One connection. Each pending operation keeps it alive.
@@ -154,7 +163,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
     const bool keeps_alive = parser_->get().keep_alive();
     auto handle_request = [self = shared_from_this(), keeps_alive,
                            request = convert_request(parser_->release(), client_address_)]() mutable {
-      ApiResponse response = self->environment_.handle_request(request);
+      ApiResponse response = call_handler(self->environment_.handle_request, request);
       const auto executor = self->stream_.get_executor();
       // The last reference to the session must end on the I/O thread.
       asio::post(executor, [session = std::move(self), keeps_alive, has_body = request.method != "HEAD",
@@ -205,7 +214,8 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
   IpAddress client_address_;
   beast::tcp_stream stream_;
   std::optional<beast::ssl_stream<beast::tcp_stream&>> tls_stream_;
-  beast::flat_buffer buffer_{HttpService::max_head_size + HttpService::max_body_size};
+  // The parser has no other limit for a chunk's header or the trailers, and it throws for a field of 64 KiB.
+  beast::flat_buffer buffer_{2 * HttpService::max_head_size};
   std::optional<http::request_parser<http::string_body>> parser_;
   http::response<http::string_body> response_;
   std::optional<std::list<HttpSession*>::iterator> waiting_position_;
@@ -267,7 +277,7 @@ class HttpService::Impl {
   void start() {
     environment_.handler_threads.emplace(api_thread_count);
     accept_connection();
-    thread_ = std::thread([this] { io_.run(); });
+    thread_ = std::thread(&Impl::run_io_thread, this);
   }
 
   [[nodiscard]] SocketAddress get_address() const {
@@ -275,12 +285,23 @@ class HttpService::Impl {
   }
 
  private:
+  // An exception releases the last reference to its session, which closes that connection.
+  void run_io_thread() {
+    while (!io_.stopped()) {
+      try {
+        io_.run();
+      } catch (const std::exception& error) {
+        print_to_standard_error("closed a connection after an error: {}\n", error.what());
+      }
+    }
+  }
+
   void accept_connection() {
     acceptor_.async_accept(client_endpoint_, [this](beast::error_code error, Tcp::socket socket) {
-      if (!error) start_session(std::move(socket));
       // An error such as a lack of descriptors recurs at once.
       retry_timer_.expires_after(error ? accept_retry_delay : 0ms);
       retry_timer_.async_wait([this](beast::error_code) { accept_connection(); });
+      if (!error) start_session(std::move(socket));
     });
   }
 

@@ -66,7 +66,7 @@ class HttpService {
   // lowers it.
   static constexpr size_t max_connection_count = 512;
 
-  // It runs on any thread, and must not throw.
+  // It runs on any thread, and an exception gives the status 500.
   using Handler = std::function<ApiResponse(const ApiRequest&)>;
 
   // Throws std::invalid_argument for unusable files, and std::runtime_error if it cannot listen.

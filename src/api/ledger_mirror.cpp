@@ -30,7 +30,9 @@ void LedgerMirror::follow_ledger() {
   std::optional<GroupLayout> layout;
   try {
     if (std::exchange(has_layout_changed_, false)) layout.emplace(context_.ledger);
-  } catch (const std::runtime_error&) {
+  } catch (const ClusterReplacedError&) {
+    throw;
+  } catch (const std::exception&) {
     // get_age() reports the failure.
     has_layout_changed_ = true;
     return;

@@ -38,6 +38,10 @@ class ManagementConnection::Impl {
         stream_(group_key, StreamPurpose::management, transport_, transport_.connect_stream(address), random_) {}
 
   management::Response send_request(const management::Request& request) {
+    if (request.ByteSizeLong() > max_stream_message_size) {
+      throw std::runtime_error(fmt::format("a request of {} bytes exceeds the limit of {}", request.ByteSizeLong(),
+                                           max_stream_message_size));
+    }
     const TimePoint deadline = read_monotonic_clock() + timeout_;
     wait_until([this] { return stream_.is_ready(); }, deadline);
     response_.reset();

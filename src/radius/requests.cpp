@@ -33,7 +33,9 @@ void add_class_attributes(const AccountingSession& session, Packet& request) {
   constexpr size_t type_and_length_size = 2;
   // The packet's header, NAS-IPv6-Address, Framed-IPv6-Prefix and 12 attributes of 32 bits.
   size_t stop_size = 20 + 18 + 20 + 12 * 6;
+  // NAS-Port and Delegated-IPv6-Prefix.
   if (session.has_port_attributes()) stop_size += 6;
+  if (session.ipv6_prefix_length() != 0) stop_size += 20;
   for (const char* name : {"NAS-Identifier", "User-Name", "Calling-Station-Id", "Acct-Session-Id"}) {
     if (const std::optional<std::string> value = request.find_value(name))
       stop_size += type_and_length_size + value->size();

@@ -61,13 +61,21 @@ void ServerPool::route_request(Request request, TimePoint now) {
 void ServerPool::start_attempt(size_t server_index, Request request, bool is_probe, TimePoint now) {
   constexpr int max_retransmission_count = 2;
   Server& server = servers_[server_index];
-  if (!ports_.contains(server.port_id) || ports_.at(server.port_id).next_identifier > UINT8_MAX) {
-    server.port_id = PortId{++last_port_id_};
-    ports_[server.port_id].server_index = server_index;
+  const bool needs_port = !ports_.contains(server.port_id) || ports_.at(server.port_id).next_identifier > UINT8_MAX;
+  const auto identifier = static_cast<uint8_t>(needs_port ? 0 : ports_.at(server.port_id).next_identifier);
+  std::string datagram;
+  try {
+    datagram = codec_.encode_request(request.packet, identifier, random_);
+  } catch (const std::exception& error) {
+    status_.count_event(Event::invalid);
+    spdlog::warn("cannot encode a RADIUS request: subscriber={} cause={}",
+                 request.packet.find_value("User-Name").value_or(""), error.what());
+    return finished_requests_.push_back(std::move(request));
   }
-  Port& port = ports_.at(server.port_id);
-  const auto identifier = static_cast<uint8_t>(port.next_identifier++);
-  std::string datagram = codec_.encode_request(request.packet, identifier, random_);
+  if (needs_port) server.port_id = PortId{++last_port_id_};
+  Port& port = ports_[server.port_id];
+  port.server_index = server_index;
+  ++port.next_identifier;
   transport_.send_datagram(server.port_id, server.address, datagram);
   request.excluded_servers.set(server_index);
   for (size_t index = 0; index < servers_.size(); ++index) {

@@ -27,7 +27,7 @@ class PortTransport {
 using ServerSet = std::bitset<max_server_count>;
 
 struct RequestResult {
-  // Nothing if no server has answered.
+  // Nothing if no server has answered, or if the request cannot be encoded.
   std::optional<Packet> response;
   // Of the server that has answered.
   size_t server_index = 0;

@@ -37,6 +37,9 @@ class HttpServiceTest : public testing::Test {
 
   boost::asio::io_context io_;
   HttpService service_{{IpAddress::from_ipv4(0x7f00'0001), 0}, {}, [](const ApiRequest& request) {
+                         if (request.path == "/exception") throw std::logic_error("handler");
+                         if (request.path == "/large-header")
+                           return ApiResponse{.headers = {{"etag", std::string(70'000, 'x')}}};
                          return ApiResponse{.body = '<' + request.path + ' ' + request.body + '>'};
                        }};
 };
@@ -54,6 +57,27 @@ TEST_F(HttpServiceTest, NamesTheLimitThatARequestExceeds) {
   EXPECT_THAT(fetch_response("GET / HTTP/1.1\r\nCookie: " + std::string(HttpService::max_head_size, 'x') + "\r\n\r\n"),
               StartsWith("HTTP/1.1 431"));
   EXPECT_THAT(fetch_response("\x16\x03\x01 hello\r\n\r\n"), StartsWith("HTTP/1.1 400"));
+}
+
+TEST_F(HttpServiceTest, RefusesALargeTrailerOrChunkHeader) {
+  const std::string head = "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  const std::string text(70'000, 'x');
+  EXPECT_THAT(fetch_response(head + "0\r\nX: " + text + "\r\n\r\n"), StartsWith("HTTP/1.1 431"));
+  EXPECT_THAT(fetch_response(head + "0\r\n" + text + ": x\r\n\r\n"), StartsWith("HTTP/1.1 431"));
+  EXPECT_THAT(fetch_response(head + "1;" + text + "\r\nx\r\n0\r\n\r\n"), StartsWith("HTTP/1.1 431"));
+}
+
+TEST_F(HttpServiceTest, AcceptsTheLargestBodyInOneChunk) {
+  const std::string body(HttpService::max_body_size, 'x');
+  EXPECT_THAT(fetch_response("PUT / HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n10000\r\n" +
+                             body + "\r\n0\r\n\r\n"),
+              EndsWith(body + '>'));
+}
+
+TEST_F(HttpServiceTest, AnExceptionEndsOnlyItsRequest) {
+  EXPECT_THAT(fetch_response("GET /exception HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 500"));
+  EXPECT_EQ(fetch_response("GET /large-header HTTP/1.0\r\n\r\n"), "");
+  EXPECT_THAT(fetch_response("GET /a HTTP/1.0\r\n\r\n"), EndsWith("</a >"));
 }
 
 TEST_F(HttpServiceTest, ANewConnectionReplacesTheLongestSilentOne) {

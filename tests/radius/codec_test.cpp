@@ -58,6 +58,7 @@ TEST(RadiusCodec, EveryRecordOfASessionHasTheClassesThatFitIntoItsStop) {
   for (size_t last_size = 1; last_size <= 231; ++last_size) {
     AccountingSession session;
     session.set_has_port_attributes(last_size % 2 == 0);
+    session.set_ipv6_prefix_length(last_size % 3 == 0 ? 56 : 0);
     session.set_ipv4_address(1);
     session.set_ipv6_prefix(UINT64_MAX);
     session.set_terminate_cause(1);

@@ -71,6 +71,17 @@ TEST_F(ServerPoolTest, RetransmitsAndSkipsServersWithoutAValidAnswer) {
                                             testing::Pair("[::]:1", HasSubstr("shared secret"))));
 }
 
+TEST_F(ServerPoolTest, ARequestThatCannotBeEncodedFailsAlone) {
+  create_pool(false);
+  const std::string long_name(254, 'a');
+  for (const std::string& name : {long_name, std::string("farm"), long_name + 'b', std::string("mill")})
+    start_request(name);
+  run_servers(1s, {{0, "secret"}});
+  ASSERT_EQ(results_.size(), 4);
+  for (const auto& [name, result] : results_) EXPECT_EQ(result.response.has_value(), !name.starts_with(long_name));
+  EXPECT_FALSE(pool_->is_silent());
+}
+
 TEST_F(ServerPoolTest, CompletesARequestBehindAnIgnoredOne) {
   create_pool(false);
   start_request("ignored");
