@@ -20,6 +20,14 @@
   static_assert(true)
 
 namespace stackbond {
+
+// A field that was added to the end of a released record. `value` keeps its default if the record lacks it.
+template <typename T>
+struct AppendedField {
+  T value{};
+  STACKBOND_FIELDS(value);
+};
+
 namespace codec_detail {
 
 template <typename T, typename Expected>
@@ -29,6 +37,8 @@ template <typename T>
 concept Optional = std::is_same_v<T, std::optional<typename T::value_type>>;
 template <typename T>
 concept Vector = std::is_same_v<T, std::vector<typename T::value_type>>;
+template <typename T>
+concept Appended = std::is_same_v<T, AppendedField<decltype(T::value)>>;
 template <typename T>
 concept NamedEnum = requires(T value) {
   get_enumerator_names(value);
@@ -117,6 +127,8 @@ void decode_value(ByteReader& reader, T& value) {
     value = to_byte_string(reader.read_bytes(reader.read<uint16_t>()));
   } else if constexpr (std::is_same_v<T, IpAddress>) {
     value = IpAddress::from_bytes(reader.read_bytes(reader.read<uint8_t>()));
+  } else if constexpr (codec_detail::Appended<T>) {
+    if (reader.get_remaining_size() > 0) decode_value(reader, value.value);
   } else if constexpr (codec_detail::Optional<T>) {
     if (reader.read<uint8_t>() != 0) decode_value(reader, value.emplace());
   } else if constexpr (std::ranges::range<T>) {

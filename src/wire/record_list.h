@@ -2,7 +2,8 @@
 
 // The framing of the records in a SecureStream message: an 8-bit type, a 24-bit size, and that many bytes of fields.
 // A reader skips a record of an unknown type, and the bytes that follow the fields that it knows. A release can thus
-// append record types without a new stream_version, and an earlier release still reads a record that has grown.
+// append record types without a new stream_version, and an earlier release still reads a record that has grown. A new
+// field is an AppendedField, so that the new release also reads the earlier record.
 
 #include <algorithm>
 #include <array>

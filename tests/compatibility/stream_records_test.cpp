@@ -35,6 +35,20 @@ void expect_stored_record(const std::string& name, const Record& record) {
   EXPECT_EQ(parsed, message) << name;
 }
 
+// Release 0.4.0 sends `record` without its last `appended_size` bytes, and reads only the others.
+template <typename Records, typename Record>
+void expect_grown_record(const std::string& name, const Record& record, size_t appended_size) {
+  expect_stored_record<Records>(name, record);
+  const Bytes message = Records::encode_message(record);
+  Bytes earlier_message(message.begin(), message.end() - static_cast<ptrdiff_t>(appended_size));
+  earlier_message[record_header_size - 1] -= appended_size;
+  expect_stored_message(name + ".0.4.0", earlier_message, stream_records_path);
+  Bytes parsed;
+  EXPECT_TRUE(
+      Records::parse_message(earlier_message, [&](const auto& result) { parsed = Records::encode_message(result); }));
+  EXPECT_EQ(parsed, message) << name;
+}
+
 UpstreamPosition make_stored_position() {
   UpstreamPosition position;
   position.start_session(stored_session);
@@ -135,13 +149,15 @@ TEST(StreamFormat, KeepsTheRecordsOfAStandby) {
                              .has_late_trunk = true,
                              .has_quorum = true,
                              .is_draining = true};
-  expect_stored_record<StandbyRecords>(
+  expect_grown_record<StandbyRecords>(
       "standby.offer",
       standby::Offer{
-          .shard_id = stored_shard, .gateway_id = GatewayId{1}, .tenure = stored_incarnation, .health = health});
-  expect_stored_record<StandbyRecords>(
+          .shard_id = stored_shard, .gateway_id = GatewayId{1}, .tenure = stored_incarnation, .health = health},
+      sizeof(uint64_t));
+  expect_grown_record<StandbyRecords>(
       "standby.grant",
-      standby::Grant{.send_time = 1, .record_revision = 2, .has_complete_replica = true, .health = health});
+      standby::Grant{.send_time = 1, .record_revision = 2, .has_complete_replica = true, .health = health},
+      sizeof(uint64_t));
   expect_stored_record<StandbyRecords>(
       "standby.forwarding_start",
       standby::ForwardingStart{.shard_id = stored_shard, .gateway_id = GatewayId{1}, .tenure = stored_incarnation});
@@ -161,8 +177,8 @@ TEST(StreamFormat, KeepsTheRecordsOfAStandby) {
 TEST(StreamFormat, KeepsTheRecordsOfAHolder) {
   using standby::HolderRecords;
   expect_stored_record<HolderRecords>("holder.refusal", standby::Refusal());
-  expect_stored_record<HolderRecords>(
-      "holder.heartbeat", standby::Heartbeat{.send_time = 1, .is_replica_complete = true, .accounted_age = 2});
+  expect_grown_record<HolderRecords>(
+      "holder.heartbeat", standby::Heartbeat{.send_time = 1, .is_replica_complete = true, .accounted_age = 2}, 1);
   expect_stored_record<HolderRecords>("holder.bundle_state", standby::BundleState{.bundle_id = stored_bundle,
                                                                                   .epoch = stored_epoch,
                                                                                   .incarnation = stored_incarnation,
@@ -173,10 +189,12 @@ TEST(StreamFormat, KeepsTheRecordsOfAHolder) {
                                                                                   .routed_prefixes = view_bytes("::/1"),
                                                                                   .position = make_stored_position(),
                                                                                   .account = stored_bytes});
-  expect_stored_record<HolderRecords>("holder.handover", standby::Handover{.trunk_tokens = {trunk::Token{1}},
-                                                                           .held_bundle_ids = {stored_bundle},
-                                                                           .accounted_age = 2,
-                                                                           .core_silence_duration = 3});
+  expect_grown_record<HolderRecords>("holder.handover",
+                                     standby::Handover{.trunk_tokens = {trunk::Token{1}},
+                                                       .held_bundle_ids = {stored_bundle},
+                                                       .accounted_age = 2,
+                                                       .core_silence_duration = 3},
+                                     1);
 }
 
 TEST(StreamFormat, KeepsTheRecordsOfAForwarder) {

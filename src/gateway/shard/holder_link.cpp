@@ -10,8 +10,9 @@ constexpr Duration holder_silence_timeout = standby::takeover_delay + standby::h
 constexpr Duration handover_silence_timeout = 3s;
 
 template <typename Record>
-TimePoint decode_accounted_time(const Record& record) {
-  return standby::decode_age(record.accounted_age, TimePoint(Duration(record.min_standby_time)));
+TimePoint decode_accounted_time(const Record& record, TimePoint estimated_send_time) {
+  const std::optional<uint64_t> send_time = record.min_standby_time.value;
+  return standby::decode_age(record.accounted_age, send_time ? TimePoint(Duration(*send_time)) : estimated_send_time);
 }
 
 }  // namespace
@@ -21,7 +22,7 @@ HolderLink::HolderLink(ShardState& shard, const SocketAddress& address)
       tenure_(shard.record.get_tenure()),
       stream_(shard.context, address, StreamPurpose::standby,
               standby::StandbyRecords::encode_message(standby::Offer{
-                  shard.id, shard.get_self_id(), tenure_, shard.get_health(), peer::encode_time(shard.context.now)}),
+                  shard.id, shard.get_self_id(), tenure_, shard.get_health(), {peer::encode_time(shard.context.now)}}),
               [this](ByteView message) { return handle_message(message); }) {}
 
 bool HolderLink::handle_message(ByteView message) {
@@ -32,7 +33,7 @@ bool HolderLink::handle_message(ByteView message) {
 
 void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   const ShardContext& context = shard_.context;
-  shard_.accounted_time = decode_accounted_time(heartbeat);
+  shard_.accounted_time = decode_accounted_time(heartbeat, context.now - Duration(heartbeat.round_trip));
   shard_.last_grant_time = context.now;
   shard_.start_reading_notices();
   if (heartbeat.is_replica_complete) shard_.replicated_tenure = tenure_;
@@ -41,7 +42,7 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
                        .record_revision = static_cast<uint64_t>(confirmed_revision_),
                        .has_complete_replica = heartbeat.is_replica_complete && shard_.notices->is_loaded(),
                        .health = shard_.get_health(),
-                       .standby_time = peer::encode_time(context.now)};
+                       .standby_time = {peer::encode_time(context.now)}};
   if (shard_.record.is_committing()) grant.health.has_quorum = false;
   stream_.send_message(standby::StandbyRecords::encode_message(grant));
 }
@@ -52,7 +53,7 @@ void HolderLink::handle_record(const standby::Handover& handover) {
   if (!shard_.peer_forwarder.is_connected())
     shard_.packets.drop_packets_before(phase_time_ - Duration(handover.core_silence_duration));
   shard_.peer_receiver.expect_forwarder(shard_.record.get_holder_id());
-  shard_.accounted_time = decode_accounted_time(handover);
+  shard_.accounted_time = decode_accounted_time(handover, phase_time_);
   has_unlisted_outage_ = shard_.accounted_time < phase_time_ - 2 * standby::heartbeat_interval;
   shard_.replicated_tenure = tenure_;
   shard_.context.forwarder.import_handover(shard_.id, handover, shard_.context.now);

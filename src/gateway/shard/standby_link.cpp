@@ -20,7 +20,7 @@ StandbyLink::StandbyLink(ShardState& shard, StreamId stream_id, SecureStream& st
       grant_{.health = offer.health},
       start_time_(context_.now),
       responsive_time_(context_.now) {
-  clock_offset_.add_message(offer.standby_time, context_.now);
+  clock_offset_.add_message(offer.standby_time.value, context_.now);
   shard.replicator.restart_replica();
 }
 
@@ -30,12 +30,13 @@ bool StandbyLink::handle_message(ByteView message) {
 }
 
 void StandbyLink::handle_record(const standby::Grant& grant) {
+  if (grant.record_revision > grant_.record_revision) confirmation_time_ = context_.now;
   grant_ = grant;
   --unanswered_heartbeat_count_;
   if (context_.now - lease_start_ > standby::response_timeout) responsive_time_ = context_.now;
   lease_start_ = std::min(TimePoint(Duration(grant.send_time)), context_.now);
   grant_time_ = context_.now;
-  clock_offset_.add_message(grant.standby_time, context_.now);
+  clock_offset_.add_message(grant.standby_time.value, context_.now);
 }
 
 void StandbyLink::handle_record(const standby::HandoverCommitted& commit) {
@@ -69,11 +70,13 @@ TimePoint StandbyLink::poll_replication() {
   // The packets that are on a trunk are in no owner's copy, and only the older ones are in the replica.
   const TimePoint accounted_time = std::min(
       get_copied_time(shard_), std::max(context_.forwarder.find_unhandled_time(), context_.now - max_copy_age));
-  writer_.append_record(
-      standby::Heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()),
-                         shard_.replicator.is_replica_complete(), !context_.is_draining && !context_.store.has_quorum(),
-                         standby::encode_age(accounted_time, context_.now), get_min_standby_time()},
-      *stream_);
+  writer_.append_record(standby::Heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()),
+                                           shard_.replicator.is_replica_complete(),
+                                           !context_.is_draining && !context_.store.has_quorum(),
+                                           standby::encode_age(accounted_time, context_.now),
+                                           static_cast<uint64_t>((grant_time_ - lease_start_).count()),
+                                           {get_min_standby_time()}},
+                        *stream_);
   return next_heartbeat_time_;
 }
 
@@ -89,7 +92,7 @@ void StandbyLink::hand_over() {
     handover.core_silence_duration = (context_.now - std::max(probe_time, context_.last_core_packet_time)).count();
   }
   handover.accounted_age = standby::encode_age(shard_.accounted_time, context_.now);
-  handover.min_standby_time = get_min_standby_time();
+  handover.min_standby_time = {get_min_standby_time()};
   send_bundles(SIZE_MAX);
   writer_.append_record(handover, *stream_);
   is_handed_over_ = true;

@@ -34,6 +34,8 @@ class StandbyLink {
   [[nodiscard]] TimePoint get_lease_start() const { return lease_start_; }
   // Returns when its answer arrived.
   [[nodiscard]] TimePoint get_grant_time() const { return grant_time_; }
+  // Returns when the first grant with the latest `record_revision` arrived.
+  [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   // Returns since when no grant has been late.
   [[nodiscard]] TimePoint get_responsive_time() const { return responsive_time_; }
@@ -66,6 +68,7 @@ class StandbyLink {
   TimePoint responsive_time_;
   TimePoint lease_start_ = distant_past;
   TimePoint grant_time_ = distant_past;
+  TimePoint confirmation_time_ = distant_past;
   peer::ClockOffsetBound clock_offset_;
   TimePoint next_heartbeat_time_ = distant_past;
   int unanswered_heartbeat_count_ = 0;

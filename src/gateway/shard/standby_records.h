@@ -47,7 +47,7 @@ struct Offer {
   Incarnation tenure{};
   GatewayHealth health;
   // The sender's clock in microseconds.
-  uint64_t standby_time = 0;
+  AppendedField<uint64_t> standby_time;
   STACKBOND_FIELDS(shard_id, gateway_id, tenure, health, standby_time);
 };
 
@@ -61,7 +61,7 @@ struct Grant {
   bool has_complete_replica = false;
   GatewayHealth health;
   // As in an Offer.
-  uint64_t standby_time = 0;
+  AppendedField<uint64_t> standby_time;
   STACKBOND_FIELDS(send_time, record_revision, has_complete_replica, health, standby_time);
 };
 
@@ -113,9 +113,11 @@ struct Heartbeat {
   bool is_standby_required = false;
   // Of ShardState::accounted_time.
   std::optional<uint64_t> accounted_age;
+  // Of the latest Grant, in microseconds. It stands for the heartbeat's delay if `min_standby_time` is missing.
+  uint64_t round_trip = 0;
   // A lower bound of the send time on the standby's clock, which holds for any delay in either direction.
-  uint64_t min_standby_time = 0;
-  STACKBOND_FIELDS(send_time, is_replica_complete, is_standby_required, accounted_age, min_standby_time);
+  AppendedField<std::optional<uint64_t>> min_standby_time;
+  STACKBOND_FIELDS(send_time, is_replica_complete, is_standby_required, accounted_age, round_trip, min_standby_time);
 };
 
 struct BundleState {
@@ -145,7 +147,7 @@ struct Handover {
   // For how many microseconds the core has sent the holder nothing, if its path is down.
   uint64_t core_silence_duration = 0;
   // As in a Heartbeat.
-  uint64_t min_standby_time = 0;
+  AppendedField<std::optional<uint64_t>> min_standby_time;
   STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, accounted_age, core_silence_duration, min_standby_time);
 };
 
