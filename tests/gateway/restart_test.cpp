@@ -1,3 +1,4 @@
+#include "gateway/shard/standby_records.h"
 #include "ledger/account_record.h"
 #include "tests/gateway/gateway_fixture.h"
 
@@ -70,6 +71,34 @@ TEST_P(GatewayRestore, ResumesAtTheFinalPositionOnlyOfTheRestoredTenure) {
 }
 
 INSTANTIATE_TEST_SUITE_P(IsLastTenure, GatewayRestore, testing::Bool());
+
+TEST_F(GatewayRestart, RequestedPositionsIncludeTheWritesThatAwaitTheirProbes) {
+  TrunkPeer owner = connect_trunk(first_owner);
+  owner.send_claim(1);
+  owner.send_packet(1, 0);
+  core_port_.failed_router_indexes = {0};
+  for (const SequenceNumber sequence : {1, 2}) owner.send_packet(1, sequence);
+  ASSERT_EQ(core_port_.written.size(), 3);
+  const Incarnation tenure{query_gateway().gateway().shards(0).tenure()};
+  StreamClient requester(group_key, StreamPurpose::standby, make_exchange(streams_.connect_stream({})));
+  requester.get_stream().send_message(standby::StandbyRecords::encode_message(
+      standby::PositionRequest{ShardId{1}, tenure, SocketAddress::parse("192.0.2.1:4703").value()}));
+  requester.receive_messages();
+
+  const StreamId report_id{streams_.last_stream_id};
+  BufferedStreams successor_output;
+  SecureStream successor(group_key, std::nullopt, successor_output, report_id, random_);
+  std::vector<SequenceNumber> positions;
+  const auto read_report = [&]<typename Record>(const Record& record) {
+    if constexpr (std::is_same_v<Record, standby::PositionReport>) positions.push_back(record.positions.at(0).position);
+  };
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(successor.handle_data(
+        make_exchange(report_id)(successor_output.take_output(report_id)),
+        [&](ByteView message) { return standby::StandbyRecords::parse_message(message, read_report); }));
+  }
+  EXPECT_THAT(positions, ElementsAre(3));
+}
 
 TEST_F(GatewayRestart, KeepsFenceOfPredecessor) {
   commit_epoch(2, second_owner);

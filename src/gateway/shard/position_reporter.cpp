@@ -1,5 +1,7 @@
 #include "gateway/shard/position_reporter.h"
 
+#include "base/check.h"
+
 namespace stackbond {
 namespace {
 
@@ -8,14 +10,17 @@ constexpr size_t max_positions_per_report = 4096;
 
 }  // namespace
 
-void PositionReporter::collect_positions(Incarnation tenure, const WriteBounds& bounds,
-                                         std::optional<SocketAddress> successor_address) {
+void PositionReporter::finish_tenure(Incarnation tenure, std::optional<SocketAddress> successor_address) {
+  // A bundle without a position has written nothing in `tenure`, so its bound still holds.
+  const WriteBounds bounds = std::exchange(context_.forwarder.get_write_bounds(shard_id_), {});
+  context_.forwarder.close_shard(shard_id_);
   stream_.reset();
   tenure_ = tenure;
   successor_address_ = successor_address;
   positions_.clear();
   const EpochFence& fence = context_.forwarder.get_fence(shard_id_);
   for (const FencedBundle& bundle : fence.get_bundles()) {
+    STACKBOND_CHECK(bundle.unsettled_count == 0);
     const SessionId session_id = bundle.position.get_session_id();
     std::optional<SequenceNumber> position = bundle.position.get_position();
     if (!position) position = bounds.find_bound(bundle.id, session_id);

@@ -11,11 +11,9 @@ class PositionReporter {
  public:
   PositionReporter(ShardContext& context, ShardId shard_id) : context_(context), shard_id_(shard_id) {}
 
-  // Requires that the forwarder has ended the shard's terms, and that this gateway never serves `tenure` again.
-  // Without `successor_address`, the positions go to the holder in the shard's record.
-  // A bundle without a position has written nothing in `tenure`, so its entry of `bounds` still holds.
-  void collect_positions(Incarnation tenure, const WriteBounds& bounds,
-                         std::optional<SocketAddress> successor_address = std::nullopt);
+  // Closes the shard at the forwarder, which settles the writes that await their probes, and collects the positions.
+  // Without `successor_address`, they go to the holder in the shard's record.
+  void finish_tenure(Incarnation tenure, std::optional<SocketAddress> successor_address = std::nullopt);
   // Asks the gateway at `address` for the positions of `tenure`, whose lease must have ended.
   void request_positions(Incarnation tenure, const SocketAddress& address);
   TimePoint send_positions(const ShardRecordCopy& record);

@@ -151,9 +151,7 @@ void Shard::end_served_tenure() {
   // An offer tells the successor that no packet can follow, but one may wait in the kernel until its deadline.
   if (context_.forwarder.may_have_waiting_writes(state_.id))
     state_.min_offer_time = context_.now + standby::lease_duration;
-  const WriteBounds bounds = std::exchange(context_.forwarder.get_write_bounds(state_.id), {});
-  context_.forwarder.close_shard(state_.id);
-  state_.position_reporter.collect_positions(tenure, bounds);
+  state_.position_reporter.finish_tenure(tenure);
   state_.packets.drop_packets_before(no_deadline);
   state_.counters.handle_replacement();
 }
@@ -359,10 +357,8 @@ bool Shard::handle_position_report(SecureStream& stream, const standby::Position
 }
 
 void Shard::handle_position_request(const standby::PositionRequest& request) {
-  if (request.tenure != served_tenure_) return;
-  if (is_serving()) context_.forwarder.close_terms(state_.id);
-  state_.position_reporter.collect_positions(request.tenure, context_.forwarder.get_write_bounds(state_.id),
-                                             request.successor_address);
+  if (request.tenure == served_tenure_)
+    state_.position_reporter.finish_tenure(request.tenure, request.successor_address);
 }
 
 StandbyLink* Shard::find_standby_link(StreamId stream_id) const {
