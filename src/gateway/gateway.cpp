@@ -12,8 +12,8 @@ namespace {
 
 // They take about a millisecond.
 constexpr size_t max_notices_per_poll = 256;
-// The last part of the shutdown's timeout, in which the accounts are saved.
-constexpr Duration final_shutdown_duration = timing::commit_timeout;
+// For how long a thread that has stopped serving waits for its accounts to be saved. The process ends within 1 s.
+constexpr Duration final_shutdown_duration = timing::stall_timeout - timing::silence_timeout;
 // A running thread reads a full core port within this time, even if that never becomes empty.
 constexpr Duration max_backlog_age = timing::stall_timeout / 2;
 // Per poll. Polling a shard costs as much as a few packets, because those have evicted its state from the caches.
@@ -95,7 +95,7 @@ class Gateway::Impl {
                            std::ranges::any_of(context_.witnesses.get_responsive_ids(), has_workers));
     if (!context_.is_draining) context_.drain_start_time = now;
     update_drain();
-    if (shutdown_deadline_ != no_deadline) poll_shutdown();
+    if (shutdown_deadline_ != no_deadline) context_.is_stopping ? await_count_keeper() : poll_shutdown();
     for (const StreamId stream_id : context_.health.take_trunks_to_test()) {
       acceptor_.find_stream(stream_id)->send_message(
           trunk::encode_signal({trunk::SignalKind::padding, {}, trunk::Token{1}}));
@@ -133,8 +133,9 @@ class Gateway::Impl {
   }
 
   [[nodiscard]] bool is_finished() const {
-    return context_.now >= shutdown_deadline_ ||
-           (context_.is_stopping && context_.core_lag == 0s && is_every_shard(&Shard::is_saved));
+    if (context_.now >= shutdown_deadline_) return true;
+    return context_.is_stopping && (context_.now >= context_.final_wait_start_time + final_shutdown_duration ||
+                                    (context_.core_lag == 0s && is_every_shard(&Shard::is_saved)));
   }
 
   std::optional<GatewayRoutes> take_route_change() {
@@ -213,17 +214,29 @@ class Gateway::Impl {
   void poll_shutdown() {
     const bool is_near_deadline = context_.now >= shutdown_deadline_ - final_shutdown_duration;
     const bool is_forwarding = is_any_shard(is_near_deadline ? &Shard::is_forwarding_packets : &Shard::is_forwarding);
-    if (!context_.is_stopping && !is_forwarding && is_every_shard(&Shard::is_drained)) {
-      context_.is_stopping = true;
-      for (const auto& [shard_id, shard] : shards_) context_.forwarder.close_shard(shard_id);
-    }
-    const bool is_blocked_by_ledger = is_any_shard(&Shard::is_blocked_by_ledger);
-    if (!is_blocked_by_ledger && !(is_near_deadline && is_forwarding)) return;
+    if (!is_forwarding && is_every_shard(&Shard::is_drained)) return stop_serving();
+    if (is_any_shard(&Shard::is_blocked_by_ledger)) return delay_shutdown("the ledger has a quorum");
+    if (!is_near_deadline) return;
+    if (is_forwarding) return delay_shutdown("the core stops sending packets here");
+    is_any_shard(&Shard::is_handing_over) ? delay_shutdown("the handovers have ended") : stop_serving();
+  }
+
+  void delay_shutdown(std::string_view condition) {
     shutdown_deadline_ = context_.now + shutdown_timeout_;
-    if (!std::exchange(has_logged_shutdown_delay_, true)) {
-      spdlog::warn("delaying the shutdown until {}; a second signal ends the process",
-                   is_blocked_by_ledger ? "the ledger has a quorum" : "the core stops sending packets here");
-    }
+    if (!std::exchange(has_logged_shutdown_delay_, true))
+      spdlog::warn("delaying the shutdown until {}; a second signal ends the process", condition);
+  }
+
+  void stop_serving() {
+    context_.is_stopping = true;
+    context_.final_wait_start_time = context_.now;
+    for (const auto& [shard_id, shard] : shards_) context_.forwarder.close_shard(shard_id);
+  }
+
+  // While this host is cut off from the servers, its next process could not serve either, so the wait stalls no site.
+  void await_count_keeper() {
+    if (!context_.witnesses.has_responsive_keeper() && !context_.directory.get_member_witness_ids().empty())
+      context_.final_wait_start_time = context_.now;
   }
 
   [[nodiscard]] bool is_every_shard(bool (Shard::*predicate)() const) const {

@@ -115,8 +115,8 @@ class Gateway {
   [[nodiscard]] size_t get_read_budget() const;
 
   // Hands over every shard that has a standby, and saves the accounts of the others. is_finished() becomes true after
-  // that, or after `timeout`. The timeout restarts while no other process could replace this one: a missing ledger
-  // quorum keeps a shard here, or the core still sends packets here. A later call replaces the timeout.
+  // that, or after `timeout`. The timeout restarts while a missing ledger quorum keeps a shard here, a handover is
+  // due, or the core still sends packets here. A later call replaces the timeout.
   void start_shutdown(TimePoint now, Duration timeout);
   [[nodiscard]] bool is_finished() const;
   // Returns this thread's routes if they have changed since the previous call.

@@ -90,6 +90,22 @@ TimePoint BundleMover::poll(bool is_draining) {
   return moves_.empty() ? deadline : context_.now + tick_interval;
 }
 
+DrainOutlook BundleMover::assess_drain() {
+  const bool has_bids = environment_.bid_book.ensure_fresh_bids({.kind = AuctionKind::planned_move});
+  if (!has_bids || !context_.has_quorum()) return {};
+  DrainOutlook outlook{.has_free_slot = !moves_.empty(), .has_running_peer = false, .has_holder = false};
+  for (const ServerId server_id : directory_.get_active_ids()) {
+    if (server_id == context_.self_id) continue;
+    const control::Bid* const bid = environment_.bid_book.find_bid(server_id);
+    // Only a server that could own bundles lists shards. One that is shutting down also offers no slot.
+    const bool has_shards = bid != nullptr && !bid->shard_ids().empty();
+    outlook.has_free_slot |= bid == nullptr || bid->bundle_count() < bid->max_bundles();
+    outlook.has_running_peer |= bid == nullptr || bid->max_bundles() > 0 || has_shards;
+    outlook.has_holder |= has_shards;
+  }
+  return outlook;
+}
+
 void BundleMover::fill_status(management::ServerStatus& status) const {
   bool has_pending_separation = false;
   for (const auto& [bundle_id, bundle] : ownership_.get_bundles()) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "group/auction.h"
+#include "server/drain_controller.h"
 #include "server/health_monitor.h"
 #include "server/ownership.h"
 #include "server/trunk_monitor.h"
@@ -32,6 +33,8 @@ class BundleMover {
   void handle_award_response(ServerId sender, const control::AwardResponse& response);
   void handle_event(BundleFlushed event);
   TimePoint poll(bool is_draining);
+  // Asks for the peers' bids, and returns what the latest ones show.
+  DrainOutlook assess_drain();
   void fill_status(management::ServerStatus& status) const;
 
  private:

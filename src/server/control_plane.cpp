@@ -127,8 +127,10 @@ class ControlPlane::Impl {
     TimePoint deadline = membership_.poll(health_.is_healthy(now) ? arbiter_.get_permit() : RegistrationPermit::none);
     if (has_directory_change) handle_directory_change();
     deadline = std::min({deadline, failure_detector_.poll(), ownership_.poll(), queries_.get_acceptor().poll(now)});
-    deadline = std::min(deadline, drain_.poll({ownership_.get_bundle_count(), health_.get_channel_count(),
-                                               health_.get_ingress_datagram_count()}));
+    const DrainController::Load load{ownership_.get_bundle_count(), health_.get_channel_count(),
+                                     health_.get_ingress_datagram_count(), health_.get_reachable_shards().size()};
+    deadline =
+        std::min(deadline, drain_.poll(load, drain_.is_shutting_down() ? mover_.assess_drain() : DrainOutlook()));
     do {
       deadline = std::min({deadline, coordinator_.poll(), join_tracker_.poll(), change_notifier_.poll(),
                            mover_.poll(drain_.is_draining())});

@@ -2,17 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/timing.h"
+
 namespace stackbond {
 namespace {
 
 constexpr Duration poll_interval = 20ms;
-// Longer than one move can take. Without a free slot or a quorum, a longer wait would only delay the shutdown.
+// Longer than one move can take. Without a quorum, a longer wait would only delay the shutdown.
 constexpr Duration move_progress_timeout = 5s;
 // The router is assumed to have withdrawn this server after the first time. Channels that still arrive after the second
 // one are not steered by a route, and leave only when this server is gone.
 constexpr Duration min_withdrawal_time = 1500ms;
 constexpr Duration max_withdrawal_time = 5s;
 constexpr Duration ingress_silence_time = 300ms;
+// A takeover ends within this time.
+constexpr Duration max_holder_absence = timing::stall_timeout;
 constexpr Duration leave_timeout = 1s;
 // Until its peers have seen that it has left, this server passes on the requests that they send to it as a coordinator.
 constexpr Duration linger_time = 100ms;
@@ -38,10 +42,10 @@ void DrainController::observe_thread_load(const ThreadLoad& load, bool has_avail
   slow_host_guard_.update(load, list_available_ids, context_.now);
 }
 
-TimePoint DrainController::poll(const Load& load) {
+TimePoint DrainController::poll(const Load& load, const DrainOutlook& outlook) {
   const TimePoint now = context_.now;
   observe_load(load);
-  if (state_ == State::draining && (now >= deadline_ || is_ready_to_leave())) {
+  if (state_ == State::draining && (now >= deadline_ || is_ready_to_leave(outlook))) {
     spdlog::log(load.bundle_count > 0 ? spdlog::level::warn : spdlog::level::info,
                 "leaving the group: remaining_bundles={}", load.bundle_count);
     membership_.leave_group();
@@ -60,18 +64,21 @@ void DrainController::observe_load(const Load& load) {
   }
   if (load.bundle_count < load_.bundle_count) last_move_time_ = context_.now;
   if (load.ingress_datagram_count != load_.ingress_datagram_count) last_ingress_time_ = context_.now;
+  if (load.reachable_shard_count > 0) last_holder_time_ = context_.now;
   load_ = load;
 }
 
-bool DrainController::is_ready_to_leave() const {
+bool DrainController::is_ready_to_leave(const DrainOutlook& outlook) const {
   const TimePoint now = context_.now;
   const auto is_peer = [&](ServerId server_id) { return server_id != context_.self_id; };
   if (!membership_.is_member() || std::ranges::none_of(directory_.get_active_ids(), is_peer)) return true;
+  if (!outlook.has_running_peer || (!outlook.has_holder && now - last_holder_time_ >= max_holder_absence)) return true;
   const Duration drain_time = now - drain_start_time_;
   const bool are_channels_gone =
       drain_time >= max_withdrawal_time || (now - last_ingress_time_ >= ingress_silence_time &&
                                             (load_.channel_count == 0 || drain_time >= min_withdrawal_time));
-  return are_channels_gone && (load_.bundle_count == 0 || now - last_move_time_ >= move_progress_timeout);
+  return are_channels_gone &&
+         (load_.bundle_count == 0 || !outlook.has_free_slot || now - last_move_time_ >= move_progress_timeout);
 }
 
 }  // namespace stackbond

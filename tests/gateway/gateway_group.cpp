@@ -24,6 +24,7 @@ GatewayGroup::Node::Node(GatewayGroup& group, GatewayOptions node_options)
 void GatewayGroup::Node::commit_transaction(Transaction transaction,
                                             std::function<void(TransactionResult)> handle_result) {
   if (!has_ledger_link || !sends_ledger_requests || !sends_commits) return;
+  if (holds_commits) return held_commits_.push_back({std::move(transaction), std::move(handle_result)});
   group_.store.commit_transaction(std::move(transaction), [this, handle_result](const TransactionResult& result) {
     inbox_.emplace_back([=] { handle_result(result); });
   });
@@ -83,6 +84,8 @@ void GatewayGroup::Node::reset_rejected_streams() {
 
 void GatewayGroup::Node::run_step() {
   if (is_paused || (!gateway && !witness_acceptor_)) return;
+  for (auto& [transaction, handle_result] : std::exchange(held_commits_, {}))
+    commit_transaction(std::move(transaction), std::move(handle_result));
   for (const auto& task : std::exchange(inbox_, {})) task();
   if (gateway) poll_gateway();
   reset_rejected_streams();

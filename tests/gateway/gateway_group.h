@@ -36,6 +36,8 @@ class GatewayGroup {
     // Without it, commits and new watches are lost, and existing watches continue.
     bool sends_ledger_requests = true;
     bool sends_commits = true;
+    // With it, commits wait before they reach the ledger.
+    bool holds_commits = false;
     bool reports_quorum = true;
     bool accepts_connections = true;
     uint64_t cluster_id = 1;
@@ -61,6 +63,7 @@ class GatewayGroup {
 
     GatewayGroup& group_;
     std::deque<std::function<void()>> inbox_;
+    std::vector<std::pair<Transaction, std::function<void(TransactionResult)>>> held_commits_;
     // The open streams, with the other end and what waits for the end of the step.
     std::map<StreamId, std::pair<Node*, Bytes>> streams_;
     ShardWitness witness_;

@@ -318,7 +318,9 @@ TEST_F(ShardRoleTest, PreviousHolderForwardsThePacketsThatWaitedAtItsCorePort) {
 TEST_F(ShardRoleTest, ShutdownWaitsUntilTheCorePortIsEmpty) {
   first.gateway->start_shutdown(group.now, Gateway::shutdown_timeout);
   first.gateway->set_core_lag(1s);
-  group.run_for(Gateway::shutdown_timeout / 2);
+  measure_until_serving(second);
+  // The forwarding lasts for 1.5 s of these.
+  group.run_for(2s);
   EXPECT_FALSE(first.gateway->is_finished());
   first.gateway->set_core_lag(0s);
   EXPECT_TRUE(first.gateway->is_finished());

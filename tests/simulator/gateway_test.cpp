@@ -216,8 +216,9 @@ TEST_F(ShardTest, StoppingGatewayDoesNotHandOverIncompleteCounters) {
   simulation.run_until(3s);
   VirtualGateway& gateway = simulation.get_group().gateways[0];
   gateway.start_shutdown();
-  simulation.run_until(6s);
-  EXPECT_EQ(read_first_shard(simulation).holder_id(), 1);
+  simulation.run_until(6500ms);
+  EXPECT_EQ(read_first_shard(simulation).holder_id(), 2);
+  EXPECT_EQ(read_first_shard(simulation).source(), ledger::ShardRecord::LEDGER);
   gateway.set_running(false);
   gateway.set_running(true);
   simulation.run_until(9s);

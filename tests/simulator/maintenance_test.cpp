@@ -116,6 +116,35 @@ TEST_F(MaintenanceTest, BundlesStayWhileNoServerHasASlot) {
   EXPECT_EQ(report["server_counters"]["moves_cancelled"], 0);
 }
 
+TEST_F(MaintenanceTest, ShutdownWaitsForNoSlotThatNoServerHas) {
+  plan.scenario.servers = {.count = 2, .max_bundles = 100, .seed_bids = {"default", "forward-only"}};
+  Simulation simulation(plan);
+  simulation.run_until(1s);
+  simulation.get_group().servers[0].start_shutdown();
+  simulation.run_until(4s);
+  EXPECT_TRUE(simulation.get_group().servers[0].is_finished());
+}
+
+TEST_F(MaintenanceTest, ServersThatShutDownTogetherDoNotWaitForEachOther) {
+  Simulation simulation(plan);
+  simulation.run_until(1s);
+  for (VirtualServer& server : simulation.get_group().servers) server.start_shutdown();
+  simulation.run_until(1500ms);
+  for (const VirtualServer& server : simulation.get_group().servers) EXPECT_TRUE(server.is_finished());
+}
+
+TEST_F(MaintenanceTest, ShutdownWithoutAGatewayWaitsOnlyForATakeover) {
+  Simulation simulation(plan);
+  simulation.run_until(1s);
+  for (VirtualGateway& gateway : simulation.get_group().gateways) gateway.set_running(false);
+  VirtualServer& server = simulation.get_group().servers[0];
+  server.start_shutdown();
+  simulation.run_until(2s);
+  EXPECT_FALSE(server.is_finished());
+  simulation.run_until(2700ms);
+  EXPECT_TRUE(server.is_finished());
+}
+
 TEST_F(MaintenanceTest, DrainingServerThatReachesOnlyDrainedOnesLosesItsStalledBundles) {
   plan.scenario.servers.count = 3;
   add_partition(plan, 1s, std::nullopt, {0}, PartitionPeers::listed, FaultDirection::outbound).peer_indexes = {2};

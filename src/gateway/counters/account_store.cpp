@@ -130,6 +130,8 @@ size_t AccountStore::write_chunk(uint32_t chunk_index, Revision shard_revision, 
       return fence_.get_changes().mark_chunk(chunk_index);
     }
     revisions_[chunk_index] = result.revision;
+    if (context_.is_stopping && final_chunk_indexes_.insert(chunk_index).second)
+      context_.final_wait_start_time = context_.now;
     for (const auto& [bundle, usage] : usages) bundle->saved_usage = usage;
   };
   ++commit_count_;

@@ -45,6 +45,8 @@ class AccountStore {
   // By chunk index. A wrong one costs a retry.
   std::map<uint32_t, Revision> revisions_;
   std::set<uint32_t> requested_chunk_indexes_;
+  // Those that a stopping gateway has written at least once.
+  std::set<uint32_t> final_chunk_indexes_;
   // Both exist only until the merge has ended.
   std::optional<ScopedWatch> watch_;
   std::optional<std::vector<KeyValue>> unmerged_chunks_;

@@ -8,11 +8,9 @@ namespace {
 // The longest waits of a planned handover: for the owners to suspend their trunks, and to resume them.
 constexpr Duration planned_suspension_timeout = standby::lease_duration;
 constexpr Duration resumption_timeout = standby::lease_duration;
-// A handover stalls the shard until the successor's commit. It therefore starts only this soon after a commit that has
-// applied and that the successor has read.
-constexpr Duration max_test_commit_age = timing::silence_timeout;
-// Between zones, the commit, the successor's read and its grant also take this many round trips.
-constexpr int round_trips_per_test_commit = 6;
+// A handover stalls the shard until the successor's commit. It therefore starts only this soon after the successor has
+// confirmed a test commit.
+constexpr Duration max_confirmation_age = timing::silence_timeout;
 // How long a draining holder without a standby waits for an offer.
 constexpr Duration standby_search_timeout = 2 * standby::lease_duration;
 // A stall that is long enough for the watchdog to withdraw the routes leaves at most this much of the lease.
@@ -85,22 +83,23 @@ bool HolderRole::is_isolated() const { return !context_.store.has_quorum() && ma
 
 TimePoint HolderRole::poll() {
   if (link_) standby_grant_time_ = std::max(standby_grant_time_, link_->get_lease_start());
-  if (link_ && (link_->is_closed() ||
+  if (link_ && (link_->is_closed() || context_.is_stopping ||
                 context_.now - std::max(standby_grant_time_, link_->get_start_time()) > standby::link_timeout)) {
     close_link();
   }
   lease_.update();
   TimePoint deadline = std::min(release_queued_packets(), shard_.quarantine.poll(context_.now));
   outages_.update(!may_be_replaced() || context_.is_stopping);
-  if (!is_suspending()) {
+  if (!is_suspending() && !context_.is_stopping) {
     // Its owners then stop answering their sites, which search for a side that has the ledger.
     if (is_outvoted()) context_.forwarder.close_terms(shard_.id);
     update_voters();
     if (granting_standby_id_ != shard_.record.get_standby_id() && is_isolated()) close_link();
     apply_placement(decide_placement(collect_placement_input()));
+  }
+  if (!is_suspending()) {
     // The commit of the standby goes first.
-    if (!is_suspending() && !shard_.record.is_committing() && (!link_ || shard_.record.may_have_standby()))
-      outages_.commit_outages();
+    if (!shard_.record.is_committing() && (!link_ || shard_.record.may_have_standby())) outages_.commit_outages();
     deadline = std::min(deadline, shard_.counters.get_store().poll(shard_.record.get_revision()));
   }
   lease_.update();
@@ -170,10 +169,8 @@ void HolderRole::close_link() {
   std::exchange(link_, nullptr)->close();
 }
 
-// A stopping gateway has left packets uncounted, so it must not hand over its accounts as exact.
 bool HolderRole::has_responsive_standby() const {
-  return link_ && !link_->is_closed() && !context_.is_stopping &&
-         context_.now - standby_grant_time_ < standby::response_timeout;
+  return link_ && !link_->is_closed() && context_.now - standby_grant_time_ < standby::response_timeout;
 }
 
 bool HolderRole::is_unreachable() const {
@@ -204,7 +201,7 @@ PlacementInput HolderRole::collect_placement_input() const {
         2 * forwarder.count_trunks_silent_since(now - margin) <= forwarder.get_trunk_count() &&
         2 * size_t{context_.health.get_total_working_count()} >= forwarder.get_trunk_count();
   }
-  if (!link_ || link_->is_closed() || context_.is_stopping) return input;
+  if (!link_ || link_->is_closed()) return input;
   const GatewayId id = link_->get_standby_id();
   input.peer = {.id = id,
                 .health = link_->get_grant().health,
@@ -234,15 +231,17 @@ void HolderRole::apply_placement(const Placement& placement) {
   } else if (placement.rejects_peer && !record.is_committing()) {
     close_link();
   }
-  if (!placement.handover || is_awaiting_resumption()) return;
+  is_handover_due_ = placement.handover.has_value();
+  if (!is_handover_due_ || is_awaiting_resumption()) return;
   if (!is_planned(*placement.handover) || prepare_planned_handover()) start_handover(*placement.handover);
 }
 
 bool HolderRole::prepare_planned_handover() {
   if (!shard_.packets.empty() || shard_.record.is_committing()) return false;
-  const Duration round_trip = std::min(link_->get_grant_time() - link_->get_lease_start(), standby::heartbeat_interval);
-  if (context_.now - test_commit_time_ < max_test_commit_age + round_trips_per_test_commit * round_trip)
-    return link_->get_grant().record_revision >= static_cast<uint64_t>(shard_.record.get_revision());
+  if (context_.now - test_commit_time_ < timing::commit_timeout) {
+    if (link_->get_grant().record_revision < static_cast<uint64_t>(shard_.record.get_revision())) return false;
+    if (context_.now - link_->get_confirmation_time() < max_confirmation_age) return true;
+  }
   test_commit_time_ = context_.now;
   shard_.record.commit_record(shard_.record.get_record());
   return false;

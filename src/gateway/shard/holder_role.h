@@ -27,6 +27,8 @@ class HolderRole {
   // Returns whether it has lost its lease, and reaches neither the ledger nor enough witnesses for another.
   [[nodiscard]] bool is_outvoted() const;
   [[nodiscard]] bool is_suspending() const { return handover_reason_.has_value(); }
+  // Returns whether the standby should get the shard, also while the handover waits for the ledger or for the queue.
+  [[nodiscard]] bool is_handover_due() const { return is_handover_due_; }
   [[nodiscard]] std::optional<HandoverReason> get_handover_reason() const { return handover_reason_; }
   // Returns whether the owners have suspended their trunks for a handover, or have had the time to.
   [[nodiscard]] bool is_suspended() const;
@@ -74,6 +76,7 @@ class HolderRole {
   // The latest commit that only tested the ledger.
   TimePoint test_commit_time_ = distant_past;
   std::optional<HandoverReason> handover_reason_;
+  bool is_handover_due_ = false;
 };
 
 }  // namespace stackbond

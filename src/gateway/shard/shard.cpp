@@ -81,6 +81,8 @@ TimePoint Shard::forward_to_holder() {
   const bool is_follower = has_role<IdleRole>() || has_role<StandbyRole>();
   const bool may_forward = is_follower && !is_named_holder() && !context_.is_stopping;
   const TimePoint deadline = state_.peer_forwarder.poll(may_forward ? &state_.record : nullptr);
+  const bool has_known_holder = is_serving() || has_role<HandoverRole>() || state_.peer_forwarder.is_connected();
+  if (has_known_holder) holder_contact_time_ = context_.now;
   // After a handover the packets may have waited for the commit.
   if (is_follower && !has_retained_preference()) state_.packets.drop_expired_packets(max_forwarding_wait);
   if (!is_serving()) state_.packets.drop_expired_packets(FlowSequencer::max_packet_age);
@@ -163,6 +165,7 @@ void Shard::request_lease() {
   // Without its requests, the witnesses report a holder that cannot serve as silent, and another gateway replaces it.
   if (holder != nullptr && !holder->is_unreachable() && !holder->is_outvoted()) held = {state_.id, served_tenure_};
   if (acquiring != nullptr && acquiring->is_committed()) held.tenure = acquiring->get_tenure();
+  if (context_.is_stopping) held.tenure = {};
   context_.witnesses.set_held_shard(held, is_serving() ? get_copied_time(state_) : distant_past);
 }
 
@@ -201,7 +204,7 @@ TimePoint Shard::plan_acquisition() const {
 }
 
 bool Shard::is_acquisition_due() const {
-  return context_.now >= state_.acquisition_time && !state_.record.is_committing() &&
+  return context_.now >= state_.acquisition_time && !state_.record.is_committing() && !context_.is_stopping &&
          (is_named_holder() || (!context_.is_draining && state_.is_directory_current()));
 }
 
@@ -266,7 +269,7 @@ std::optional<TimePoint> Shard::poll_role(StandbyRole& role) {
 }
 
 std::optional<TimePoint> Shard::poll_role(AcquiringRole& role) {
-  if (role.has_failed()) return become_idle();
+  if (role.has_failed() || context_.is_stopping) return become_idle();
   const TimePoint deadline = role.poll();
   if (!role.is_ready()) return deadline;
   spdlog::info("serving a shard: shard_id={}", to_underlying(state_.id));
@@ -342,6 +345,8 @@ bool Shard::prepare_claim(const trunk::Claim& claim) {
 }
 
 void Shard::handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer) {
+  // Any answer would postpone the sender's takeover.
+  if (context_.is_stopping) return;
   state_.request_poll();
   if (auto* holder = std::get_if<HolderRole>(&role_)) return holder->handle_offer(stream_id, stream, offer);
   if (auto* acquiring = std::get_if<AcquiringRole>(&role_)) acquiring->handle_offer(offer);
@@ -379,6 +384,8 @@ bool Shard::handle_forwarding_start(StreamId stream_id, SecureStream& stream, co
 }
 
 bool Shard::handle_gateway_message(StreamId stream_id, SecureStream& stream, ByteView message) {
+  // A forwarder then keeps its packets for the next holder.
+  if (context_.is_stopping) return false;
   if (state_.peer_receiver.has_connection(stream_id))
     return state_.peer_receiver.handle_message(stream_id, stream, message);
   StandbyLink* const link = find_standby_link(stream_id);
@@ -504,6 +511,20 @@ bool Shard::is_released() const {
   return standby != nullptr ? !standby->is_connected() || !state_.is_named_standby() : has_role<IdleRole>();
 }
 
+bool Shard::is_unrecoverable() const {
+  return context_.now - std::max(holder_contact_time_, state_.last_grant_time) >= standby::lease_duration &&
+         !can_take_over(Voters::from_record(state_.record.get_record()), state_.get_group_reach());
+}
+
+bool Shard::is_forwarding() const {
+  return !is_serving() && state_.peer_forwarder.is_required() && !is_unrecoverable();
+}
+
+bool Shard::is_handing_over() const {
+  const auto* holder = std::get_if<HolderRole>(&role_);
+  return holder != nullptr ? holder->is_handover_due() : has_role<HandoverRole>();
+}
+
 bool Shard::is_drained() const {
   const auto* holder = std::get_if<HolderRole>(&role_);
   if (holder != nullptr) return !holder->expects_handover();
@@ -511,7 +532,7 @@ bool Shard::is_drained() const {
   const bool awaits_takeover = state_.holder_silence_time != no_deadline && context_.store.has_quorum() &&
                                state_.record.get_record().source() == ledger::ShardRecord::HANDOVER &&
                                state_.record.get_standby_id() == GatewayId{};
-  return !awaits_takeover && is_released();
+  return (!awaits_takeover && is_released()) || is_unrecoverable();
 }
 
 bool Shard::is_blocked_by_ledger() const {

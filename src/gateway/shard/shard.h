@@ -96,10 +96,12 @@ class Shard {
   [[nodiscard]] bool is_released() const;
   // Returns whether the shard is released, or has no other gateway to go to.
   [[nodiscard]] bool is_drained() const;
+  // Returns whether a handover to the standby is due or has begun.
+  [[nodiscard]] bool is_handing_over() const;
   // Returns whether the shard's traffic depends on this process until the other gateway has a ledger quorum.
   [[nodiscard]] bool is_blocked_by_ledger() const;
   // Return whether the core sends another holder's packets or probes here, and whether there are packets among them.
-  [[nodiscard]] bool is_forwarding() const { return !is_serving() && state_.peer_forwarder.is_required(); }
+  [[nodiscard]] bool is_forwarding() const;
   [[nodiscard]] bool is_forwarding_packets() const { return state_.peer_forwarder.is_forwarding_packets(); }
   // Returns whether this gateway's counts and positions would survive it, or nobody can take them.
   [[nodiscard]] bool is_saved() const {
@@ -145,6 +147,8 @@ class Shard {
   std::nullopt_t finish_handover();
   // Returns whether no change of the role and no packet waits for a poll.
   [[nodiscard]] bool is_steady() const;
+  // Returns whether the holder is silent, and this gateway reaches too few servers to replace it.
+  [[nodiscard]] bool is_unrecoverable() const;
   TimePoint forward_to_holder();
   // Returns whether notices are left.
   bool follow_addresses();
@@ -178,6 +182,8 @@ class Shard {
   std::unique_ptr<NoticeReader> address_notices_;
   // The latest poll in which this gateway did not announce the shard.
   TimePoint unannounced_time_ = distant_past;
+  // The latest poll in which this gateway was the holder, or had a forwarding connection to it.
+  TimePoint holder_contact_time_ = distant_past;
   TimePoint prefix_expiry_time_;
   bool is_diverting_ = false;
   bool has_had_replica_ = false;

@@ -45,8 +45,10 @@ struct ShardContext {
   // It drains only because of its own stalls.
   bool is_slow = false;
   TimePoint drain_start_time = distant_past;
-  // The thread carries no more packets, and saves its accounts before it ends.
+  // The thread carries no more packets, renews no lease, and saves its accounts before it ends.
   bool is_stopping = false;
+  // When `is_stopping` was set, or when the ledger last took a further part of those accounts.
+  TimePoint final_wait_start_time = distant_past;
   // The first poll after the latest packet from the core, or no_deadline until that poll.
   TimePoint last_core_packet_time = distant_past;
   // The age of the oldest downstream packet that the thread has not read.

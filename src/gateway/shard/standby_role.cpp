@@ -75,6 +75,7 @@ TimePoint StandbyRole::get_takeover_time() const {
 // Without the votes, the commit would stop a holder that may be working, and its successor could not start.
 bool StandbyRole::is_takeover_due() const {
   return has_reached_ledger_ && shard_.context.now >= get_takeover_time() && !shard_.record.is_committing() &&
+         !shard_.context.is_stopping &&
          can_take_over(Voters::from_record(shard_.record.get_record()), shard_.get_group_reach());
 }
 
