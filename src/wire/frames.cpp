@@ -203,8 +203,10 @@ AttachmentFrame read_attachment(ByteReader& reader) {
   if (marker == owner_load_marker) {
     const auto bits = reader.read<uint8_t>();
     frame.owner_load.is_late = (bits & late_bit) != 0;
-    if ((bits & fair_share_bit) != 0)
-      frame.owner_load.share_packet_rate = static_cast<uint32_t>(read_varint(reader, UINT32_MAX));
+    if ((bits & fair_share_bit) != 0) {
+      const auto rate = static_cast<uint32_t>(reader.get_remaining_size() > 0 ? read_varint(reader, UINT32_MAX) : 0);
+      frame.owner_load.share_packet_rate = rate != 0 ? rate : OwnerLoad::unknown_packet_rate;
+    }
   }
   return frame;
 }

@@ -164,6 +164,9 @@ struct UsageFrame {
 };
 
 struct OwnerLoad {
+  // An owner may omit the packet rate of its share. The site then uses the whole rate limit.
+  static constexpr uint32_t unknown_packet_rate = UINT32_MAX;
+
   // Datagrams wait at the servers, so the timeouts of both ends must be longer.
   bool is_late = false;
   // If the upstream rate limit is a fair share, the packets per second that it is meant for. Otherwise 0.

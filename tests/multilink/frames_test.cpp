@@ -40,6 +40,23 @@ TEST(FramesTest, ExpandsNumbersAcrossTheWrap) {
   EXPECT_EQ(expand_number(TruncatedNumber{0xffffff}, 0), 0xffffff);
 }
 
+// Release 0.4.0 ends the frame with the bits of the owner's load, and ignores what follows them.
+TEST(FramesTest, FairShareIsCompatibleWithPeersThatLackItsPacketRate) {
+  const Bytes released_plaintext{0, 0, 1, 7, 0, 0x11, 3};
+  for (const size_t padding_size : {0, 8}) {
+    Bytes plaintext = released_plaintext;
+    plaintext.resize(plaintext.size() + padding_size);
+    Frames frames;
+    ASSERT_TRUE(parse_frames(plaintext, frames));
+    EXPECT_EQ(frames.attachment.value().owner_load, (OwnerLoad{true, OwnerLoad::unknown_packet_rate}));
+  }
+  const AttachmentFrame frame{.version = 7, .owner_load = {true, 42}};
+  Bytes plaintext = encode([&](ByteWriter& writer) { write_frame(frame, writer); });
+  EXPECT_EQ(round_trip(frame).attachment.value().owner_load, frame.owner_load);
+  plaintext.pop_back();
+  EXPECT_EQ(plaintext, released_plaintext);
+}
+
 TEST(FramesTest, EncodesFragmentsAsDocumented) {
   const Bytes data{0xaa, 0xbb};
   const Bytes plaintext = encode([&](ByteWriter& writer) {

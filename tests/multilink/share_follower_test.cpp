@@ -26,6 +26,14 @@ class ShareFollowerTest : public LinkPairTest {
   static double to_mbps(double packet_rate) { return packet_rate * 1500 * 8e-6; }
 };
 
+TEST_P(ShareFollowerTest, ShareWithoutAPacketRateLimitsTheSiteToItsWholeRate) {
+  pair->get_owner_link().announce_policies(200 * 1500 / 125, std::nullopt, pair->get_time());
+  pair->get_owner_link().announce_load({.share_packet_rate = OwnerLoad::unknown_packet_rate}, pair->get_time());
+  const UdpFlow& flow = add_udp_flow(sender, to_mbps(600));
+  pair->run_for(3s);
+  EXPECT_NEAR(measure_packet_rate(flow, 5s), 200, 10);
+}
+
 TEST_P(ShareFollowerTest, SiteJustBelowTheShareLosesNothingWhenTheShareDips) {
   announce_share(200);
   const UdpFlow& flow = add_udp_flow(sender, to_mbps(170));
