@@ -39,19 +39,23 @@ class OwnerLink final : public Connection {
   // Limits the downstream packets, and the preloaded ones that are dropped. 0 removes the limit.
   void set_plan_rate(uint32_t kilobits_per_second) {
     set_rate_limit(kilobits_per_second);
-    get_preload_budget().set_plan_rate(kilobits_per_second, get_sender().get_source().get_preloaded_bytes());
+    get_sender().get_source().get_budgets().preloads.set_plan_rate(kilobits_per_second, get_preloaded_bytes());
   }
-  [[nodiscard]] PreloadBudget& get_preload_budget() { return get_sender().get_source().get_preload_budget(); }
+  // The repairs count against this many packets per second. 0 removes the limit.
+  void set_fair_share(uint32_t packet_rate) {
+    get_sender().get_source().get_budgets().repairs.set_fair_share(packet_rate);
+  }
+  // Call it before set_plan_rate(), with the previous term's get_final_budgets().
+  void inherit_budgets(const SendBudgets& budgets, TimePoint now) {
+    get_sender().get_source().inherit_budgets(budgets, now);
+  }
   // A site can read a preloaded packet that never gets a sequence number. These are the bytes of the dropped ones, and
   // of those that are still queued.
   [[nodiscard]] uint64_t get_dropped_preload_bytes() const {
     return get_sender().get_source().get_queue().get_dropped_preload_bytes();
   }
   [[nodiscard]] size_t get_preloaded_bytes() const { return get_sender().get_source().get_preloaded_bytes(); }
-  // Returns the budget for the next term.
-  [[nodiscard]] PreloadBudget get_final_preload_budget() const {
-    return get_sender().get_source().get_final_preload_budget();
-  }
+  [[nodiscard]] SendBudgets get_final_budgets() const { return get_sender().get_source().get_final_budgets(); }
 
   // In a term without a `first_receive_sequence`, a failed gateway may have written the *uncertain* packets that the
   // site retains at the start. The link skips those below `bound`. Until `deadline` it delivers nothing, because a

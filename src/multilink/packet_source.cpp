@@ -77,10 +77,27 @@ size_t get_queue_lead(const SendBuffer& buffer, size_t lead_bytes) {
 
 }  // namespace
 
-PreloadBudget PacketSource::get_final_preload_budget() const {
-  PreloadBudget budget = preload_budget_;
-  budget.charge_cancellation(get_preloaded_bytes(), poll_time_);
-  return budget;
+SendBudgets PacketSource::get_final_budgets() const {
+  SendBudgets budgets = budgets_;
+  budgets.preloads.charge_cancellation(get_preloaded_bytes(), poll_time_);
+  return budgets;
+}
+
+void PacketSource::inherit_budgets(const SendBudgets& budgets, TimePoint now) {
+  budgets_ = budgets;
+  hold_packets(budgets_.plan.get_release_time(), now);
+}
+
+void PacketSource::hold_packets(TimePoint time, TimePoint now) {
+  if (time > now) rate_release_time_ = rate_release_time_ == no_deadline ? time : std::max(rate_release_time_, time);
+}
+
+// A repair does not wait for the budgets, because every later packet waits for it. The new packets do.
+void PacketSource::charge_repair(const Transmission& transmission, TimePoint now) {
+  budgets_.repairs.count_repair(now);
+  if (transmission.attempt <= RepairBudget::max_unplanned_attempt_count) return;
+  budgets_.plan.charge_packet(buffer_.find_packet(transmission).size(), now);
+  budgets_.plan.limit_debt(max_queue_delay, now);
 }
 
 void PacketSource::restart() {
@@ -153,7 +170,7 @@ bool PacketSource::has_deep_data(size_t lead_bytes) {
   if (lead_bytes == infinite_lead) return false;
   return has_excess_loss(lead_bytes) ||
          (!payloads_.is_full(window_) &&
-          (buffer_.has_pending_behind(lead_bytes) || (preload_budget_.check_queue(queue_.get_bytes(), poll_time_) &&
+          (buffer_.has_pending_behind(lead_bytes) || (budgets_.preloads.check_queue(queue_.get_bytes(), poll_time_) &&
                                                       queue_.can_preload(get_queue_lead(buffer_, lead_bytes)))));
 }
 
@@ -184,11 +201,13 @@ QueuedPacket PacketSource::take_packet(const Context& context) {
   if (!packet) return packet;
   // The extra wait lets several packets share a timer, a datagram and a system call.
   const Duration batch_wait = queue_.get_batch_level(context.now) * rate_limit_wait_per_level;
-  rate_limiter_.set_burst_duration((get_preloaded_bytes() > 0 ? late_binding_burst_duration : plain_burst_duration) +
+  budgets_.plan.set_burst_duration((get_preloaded_bytes() > 0 ? late_binding_burst_duration : plain_burst_duration) +
                                    batch_wait);
-  rate_limiter_.charge_packet(packet.size, context.now);
-  if (!is_limited && rate_limiter_.get_release_time() > context.now)
-    rate_release_time_ = rate_limiter_.get_release_time() + min_rate_limit_wait + batch_wait;
+  budgets_.plan.charge_packet(packet.size, context.now);
+  if (!is_limited && budgets_.plan.get_release_time() > context.now)
+    rate_release_time_ = budgets_.plan.get_release_time() + min_rate_limit_wait + batch_wait;
+  if (const TimePoint time = budgets_.repairs.count_new_packet(packet.size, context.now); !is_limited)
+    hold_packets(time, context.now);
   const SequenceNumber sequence = buffer_.get_range().end;
   listener_.handle_packet_numbered(sequence, packet.get_bytes());
   if (is_duplicating_ && packet.may_be_duplicated) duplicates_.push_back({.number = sequence, .attempt = 1});
@@ -197,7 +216,11 @@ QueuedPacket PacketSource::take_packet(const Context& context) {
 
 std::optional<Transmission> PacketSource::start_head_transmission(const Context& context) {
   if (buffer_.has_pending()) {
-    if (auto transmission = buffer_.start_lowest_pending(context.abandon_before, context.now)) return transmission;
+    RepairBudget* const budget = limits_repairs_ ? &budgets_.repairs : nullptr;
+    if (const auto transmission = buffer_.start_lowest_pending(context.abandon_before, context.now, budget)) {
+      if (limits_repairs_ && transmission->attempt > 1) charge_repair(*transmission, context.now);
+      return transmission;
+    }
   }
   const QueuedPacket packet = take_packet(context);
   return packet ? std::optional(buffer_.add_sent_packet(packet, context.now)) : std::nullopt;
@@ -208,7 +231,13 @@ std::optional<Transmission> PacketSource::start_deep_transmission(size_t lead_by
   // A new term resends what the slow channels had carried, which can be more than the others send in seconds.
   if (buffer_.has_pending_behind(lead_bytes) && !payloads_.is_full(window_))
     return buffer_.preload_pending_behind(lead_bytes);
-  if (has_excess_loss(lead_bytes)) return payloads_.restart_lost_payload();
+  if (has_excess_loss(lead_bytes)) {
+    const Transmission transmission = payloads_.restart_lost_payload();
+    if (!limits_repairs_) return transmission;
+    budgets_.repairs.spend_credit(payloads_.find_packet(transmission).size());
+    charge_repair(transmission, poll_time_);
+    return transmission;
+  }
   return payloads_.add_packet(*queue_.preload_packet(get_queue_lead(buffer_, lead_bytes)));
 }
 

@@ -17,6 +17,13 @@ class PacketSourceListener {
 
 using PieceList = boost::container::static_vector<Piece, max_data_frame_count>;
 
+// What limits the bytes toward one site. An owner passes it from term to term, so a new session renews nothing.
+struct SendBudgets {
+  RateLimiter plan{0ms};
+  RepairBudget repairs;
+  PreloadBudget preloads;
+};
+
 // Takes packets from the flow queue, numbers them and turns them and their repairs into data frames.
 class PacketSource final : private FlowQueueListener {
  public:
@@ -32,14 +39,19 @@ class PacketSource final : private FlowQueueListener {
   static constexpr size_t infinite_lead = SIZE_MAX;
 
   PacketSource(PacketPool& pool, bool retains_packets, PacketSourceListener& listener)
-      : account_(pool), listener_(listener), queue_(account_, *this), buffer_(account_, payloads_, retains_packets) {}
+      : account_(pool),
+        listener_(listener),
+        queue_(account_, *this),
+        buffer_(account_, payloads_, retains_packets),
+        limits_repairs_(!retains_packets) {}
 
   void set_window(size_t window) { window_ = window; }
-  void set_rate_limit(uint32_t kilobits_per_second) { rate_limiter_.set_rate(kilobits_per_second); }
-  [[nodiscard]] PreloadBudget& get_preload_budget() { return preload_budget_; }
-  // Returns the budget that remains if the queue is discarded.
-  [[nodiscard]] PreloadBudget get_final_preload_budget() const;
-  [[nodiscard]] double get_max_rate() const { return rate_limiter_.get_bytes_per_second(); }
+  void set_rate_limit(uint32_t kilobits_per_second) { budgets_.plan.set_rate(kilobits_per_second); }
+  [[nodiscard]] SendBudgets& get_budgets() { return budgets_; }
+  // Returns what remains if the queue is discarded.
+  [[nodiscard]] SendBudgets get_final_budgets() const;
+  void inherit_budgets(const SendBudgets& budgets, TimePoint now);
+  [[nodiscard]] double get_max_rate() const { return budgets_.plan.get_bytes_per_second(); }
   // Lets the packets continue that the delay floor or the rate limit has held until `now`.
   void release_held_packets(TimePoint now) {
     poll_time_ = now;
@@ -113,7 +125,7 @@ class PacketSource final : private FlowQueueListener {
 
   void handle_packet_dropped(ByteView packet) override { listener_.handle_packet_dropped(packet); }
   void cancel_preload(const PacketDescriptor& packet) override {
-    preload_budget_.charge_cancellation(packet.size, poll_time_);
+    budgets_.preloads.charge_cancellation(packet.size, poll_time_);
     payloads_.remove_packet(packet);
   }
   PayloadStatus get_preload_status(const PacketDescriptor& packet) override { return payloads_.get_status(packet); }
@@ -121,11 +133,16 @@ class PacketSource final : private FlowQueueListener {
   [[nodiscard]] bool can_number_packet() const {
     if (!queue_.has_ready_packet() || buffer_.is_full(window_)) return false;
     return rate_release_time_ == no_deadline ||
-           (rate_limiter_.get_release_time() < poll_time_ + max_call_debt && queue_.has_call_packet());
+           (budgets_.plan.get_release_time() < poll_time_ + max_call_debt && queue_.has_call_packet());
   }
   // A lost payload is sent like any other packet when it reaches the head of its flow, unless so many are lost that a
   // slow channel repairs them sooner.
-  [[nodiscard]] bool has_excess_loss(size_t lead_bytes) const { return payloads_.get_lost_bytes() > lead_bytes; }
+  [[nodiscard]] bool has_excess_loss(size_t lead_bytes) {
+    return payloads_.get_lost_bytes() > lead_bytes && (!limits_repairs_ || budgets_.repairs.has_credit(poll_time_));
+  }
+  // Only calls get a number before `time`.
+  void hold_packets(TimePoint time, TimePoint now);
+  void charge_repair(const Transmission& transmission, TimePoint now);
   // The caller numbers the result, unless it has no data.
   QueuedPacket take_packet(const Context& context);
   std::optional<Transmission> start_head_transmission(const Context& context);
@@ -144,13 +161,13 @@ class PacketSource final : private FlowQueueListener {
   FlowQueue queue_;
   PayloadTable payloads_;
   SendBuffer buffer_;
-  RateLimiter rate_limiter_{plain_burst_duration};
   TimePoint last_rate_release_time_ = distant_past;
   size_t window_ = initial_window;
+  bool limits_repairs_;
   bool is_duplicating_ = false;
   bool has_numbered_ahead_ = false;
   RingBuffer<Transmission> duplicates_;
-  PreloadBudget preload_budget_;
+  SendBudgets budgets_;
 };
 
 }  // namespace stackbond

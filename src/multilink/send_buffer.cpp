@@ -94,13 +94,18 @@ Transmission SendBuffer::add_sent_packet(const QueuedPacket& packet, TimePoint n
   return start_attempt(sequence, append_entry(packet), now);
 }
 
-std::optional<Transmission> SendBuffer::start_lowest_pending(TimePoint abandon_before, TimePoint now) {
+std::optional<Transmission> SendBuffer::start_lowest_pending(TimePoint abandon_before, TimePoint now,
+                                                             RepairBudget* budget) {
   search_lead_bytes_ = SIZE_MAX;
   for (pending_cursor_ = std::max(pending_cursor_, begin_); pending_count_ > 0; ++pending_cursor_) {
     Entry& entry = entries_[pending_cursor_ - begin_];
     if (entry.status != Status::pending) continue;
-    if (entry.loss_count < abandonment_loss_count || entry.first_send_time >= abandon_before)
+    const bool is_expired = entry.loss_count >= abandonment_loss_count && entry.first_send_time < abandon_before;
+    const bool needs_credit = budget != nullptr && entry.attempt >= RepairBudget::max_free_attempt_count;
+    if (!is_expired && (!needs_credit || budget->has_credit(now))) {
+      if (needs_credit) budget->spend_credit(entry.size);
       return start_transmission(pending_cursor_, now);
+    }
     set_status(entry, Status::abandoned);
     raise_floor();
   }

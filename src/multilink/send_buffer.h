@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "multilink/packet_pool.h"
+#include "multilink/repair_budget.h"
 #include "multilink/ring_buffer.h"
 
 namespace stackbond {
@@ -116,8 +117,10 @@ class SendBuffer {
     return start_transmission(find_unsent_behind(lead_bytes), now);
   }
   // Starts to send the lowest pending packet. Abandons those that were lost repeatedly and first sent before
-  // `abandon_before`. A first loss on a slow channel can take that long to show.
-  std::optional<Transmission> start_lowest_pending(TimePoint abandon_before, TimePoint now);
+  // `abandon_before`. A first loss on a slow channel can take that long to show. Also abandons those that `budget`,
+  // unless null, has no credit for.
+  std::optional<Transmission> start_lowest_pending(TimePoint abandon_before, TimePoint now,
+                                                   RepairBudget* budget = nullptr);
   // Starts the lowest unsent packet that follows `lead_bytes` of unsent ones as a payload. It stays pending: with its
   // sequence number it would start the peer's gap timeout for packets that have not left yet. Requires
   // has_pending_behind(). A repair is left to the fast channels, because its deadline is running.

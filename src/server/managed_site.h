@@ -14,6 +14,10 @@ class ManagedSite {
  public:
   explicit ManagedSite(SiteAssignment assignment) : assignment_(std::move(assignment)) {}
 
+  void inherit_budgets(const ManagedSite& predecessor) {
+    save_budget_ = predecessor.save_budget_;
+    alert_budget_ = predecessor.alert_budget_;
+  }
   void start_term(TimePoint now);
   // Call send_settings() after it.
   void set_assignment(SiteAssignment assignment);

@@ -39,8 +39,9 @@ OwnedBundle::OwnedBundle(const InstallBundle& installation, const OwnedBundle* p
       installation_(installation) {
   if (predecessor != nullptr) {
     upstream_policer_ = predecessor->upstream_policer_;
-    preload_budget_ =
-        predecessor->link_ ? predecessor->link_->get_final_preload_budget() : predecessor->preload_budget_;
+    upstream_throttle_ = predecessor->upstream_throttle_;
+    send_budgets_ = predecessor->link_ ? predecessor->link_->get_final_budgets() : predecessor->send_budgets_;
+    site_.inherit_budgets(predecessor->site_);
     rate_plan_ = predecessor->rate_plan_;
     if (predecessor->installation_.shard_id == installation.shard_id) account_ = predecessor->account_;
     if (predecessor->installation_.session_id != installation.session_id) {
@@ -50,7 +51,7 @@ OwnedBundle::OwnedBundle(const InstallBundle& installation, const OwnedBundle* p
   } else if (installation.is_stall_move) {
     // A site can cause such a move, so it gets no more credit than the longest stall needs.
     upstream_policer_.limit_credit(timing::resume_limit, now);
-    preload_budget_.remove_credit(now);
+    send_budgets_.preloads.remove_credit(now);
   }
 }
 
@@ -181,7 +182,7 @@ void OwnedBundle::handle_trunk_disconnected() {
   if (position_->get_position() && forwarded_below_) position_->record_unanswered(*forwarded_below_);
   // The next term announces itself on these channels, because a site that only receives would not ask for it.
   installation_.handover = export_handover();
-  preload_budget_ = link_->get_final_preload_budget();
+  send_budgets_ = link_->get_final_budgets();
   link_.reset();
   channels_ = {};
   handover_state_ = HandoverState::none;
@@ -216,7 +217,8 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
   link_ = std::make_unique<OwnerLink>(environment_.options.link, parameters, environment_.pool,
                                       static_cast<LinkListener&>(*this), now);
   load_ = {};
-  link_->get_preload_budget() = preload_budget_;
+  link_->inherit_budgets(send_budgets_, now);
+  link_->set_fair_share(down_packet_rate_ = environment_.overload.get_share().down_packet_rate);
   link_->set_write_bound(write_bound_.bound, write_bound_.deadline);
   if (!position_->get_position()) link_->set_unwritten_terms(list_unwritten_terms(account_.get_terms(generation_)));
   link_->set_count_mark(make_count_mark(account_));
@@ -317,7 +319,7 @@ TimePoint OwnedBundle::poll(TimePoint now) {
   if (!link_) return no_deadline;
   link_time_ = now;
   link_->set_batch_level(environment_.batch_level);
-  poll_upstream_throttle(now);
+  poll_fair_share(now);
   const TimePoint skip_deadline = poll_uncertain_packets(now);
   TimePoint link_deadline = std::min(skip_deadline, link_->poll(now));
   if (has_speed_step_) [[unlikely]]
@@ -326,7 +328,9 @@ TimePoint OwnedBundle::poll(TimePoint now) {
       {link_deadline, handover_deadline, poll_checkpoint(now), poll_confirmation(now), poll_idle_timeout(now)});
 }
 
-void OwnedBundle::poll_upstream_throttle(TimePoint now) {
+void OwnedBundle::poll_fair_share(TimePoint now) {
+  const uint32_t down_share = environment_.overload.get_share().down_packet_rate;
+  if (std::exchange(down_packet_rate_, down_share) != down_share) link_->set_fair_share(down_share);
   const uint32_t share =
       select_lower_rate(environment_.overload.get_share().up_packet_rate, trunk_.get_up_packet_rate());
   if (upstream_throttle_.update_limit(share, sent_count_, now)) announce_policies(now);

@@ -157,7 +157,7 @@ class OwnedBundle final : private LinkListener {
   // The traffic keys are used up, or the site occupies memory with data that cannot be delivered.
   [[nodiscard]] bool needs_new_term() const;
   TimePoint poll_uncertain_packets(TimePoint now);
-  void poll_upstream_throttle(TimePoint now);
+  void poll_fair_share(TimePoint now);
   void send_call_notices(TimePoint now);
   void report_write_bound(SequenceNumber bound);
   TimePoint poll_checkpoint(TimePoint now);
@@ -200,6 +200,8 @@ class OwnedBundle final : private LinkListener {
   bool has_speed_step_ = false;
   // What the link has announced.
   OwnerLoad load_;
+  // The downstream FairShare that the link has.
+  uint32_t down_packet_rate_ = 0;
   // When the packets that a handover returned to the gateway were first queued, in reverse order. If this owner
   // continues, they arrive before any other packet and keep their age, so that the limit on the queue delay holds.
   std::vector<TimePoint> returned_enqueue_times_;
@@ -241,7 +243,7 @@ class OwnedBundle final : private LinkListener {
   uint32_t claim_count_ = 0;
   RatePlan rate_plan_;
   // For the link of the next term.
-  PreloadBudget preload_budget_;
+  SendBudgets send_budgets_;
   TimePoint term_start_time_;
   TimePoint flush_deadline_;
   std::optional<ChannelRateMeter> rate_meter_;
