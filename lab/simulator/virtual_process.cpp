@@ -121,13 +121,14 @@ void VirtualServer::start_components() {
           .store = get_store(),
           .random = get_random(),
           .post_command = [this](uint16_t index, WorkerCommand command) { post_command(index, std::move(command)); },
+          .get_command_backlog = [this](uint16_t index) { return workers_.at(index).command_backlog; },
           .read_wall_clock = [] { return WallTime(emulated_date); }},
       get_thread(0).get_local_time());
 }
 
 void VirtualServer::start_worker(uint16_t index) {
   WorkerSlot& slot = workers_[index];
-  slot.event_backlog = 0;
+  slot.event_backlog = slot.command_backlog = 0;
   slot.worker = std::make_unique<Worker>(
       options_, index,
       WorkerEnvironment{slot.site_sender, slot.tunnel_sender, slot.trunks, get_random(), *channel_quota_,
@@ -156,8 +157,10 @@ void VirtualServer::destroy_components() {
 
 void VirtualServer::post_command(uint16_t worker_index, WorkerCommand command) {
   WorkerSlot& slot = workers_.at(worker_index);
+  ++slot.command_backlog;
   slot.thread.post_step(thread_message_delay, StepKind::thread_message,
                         [&slot, command = std::move(command)](TimePoint now) mutable {
+                          --slot.command_backlog;
                           slot.worker->handle_command(std::move(command), now);
                         });
 }

@@ -89,6 +89,7 @@ class VirtualServer final : public VirtualProcess {
     FabricSender tunnel_sender;
     StreamEndpoint trunks;
     size_t event_backlog = 0;
+    size_t command_backlog = 0;
     std::unique_ptr<Worker> worker;
   };
 

@@ -7,6 +7,8 @@ namespace stackbond {
 namespace {
 
 constexpr Duration confirmation_interval = 100ms;
+// A session that stays pending waits for a busy group, so its confirmations and their ports slow down to this factor.
+constexpr int max_confirmation_backoff_factor = 6;
 constexpr Duration rejoin_interval = 500ms;
 // After this much silence the agent also sends join requests, in case its session or its owner no longer exists.
 // Unlike a stall report, such a request needs no coordinator: any server can refuse it.
@@ -19,6 +21,8 @@ constexpr int min_renewal_timeout_count = 3;
 constexpr Duration key_result_delay = 2 * timing::join_limit;
 constexpr Duration max_retry_delay = 300s;
 constexpr int max_timeout_backoff_exponent = 4;
+// More `timeout` refusals in a row than a failover causes.
+constexpr int min_busy_timeout_count = 5;
 // After this many refusals for no_quorum on one channel, the delay doubles, which halves the dial rate at the end of a
 // long outage of the ledger.
 constexpr int max_fast_quorum_retry_count = 3;
@@ -158,7 +162,7 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
   }
   if (channel.state == JoinState::joined) {
     send_confirmation(index);
-    return channel.next_send_time = now + confirmation_interval;
+    return channel.next_send_time = now + confirmation_interval * get_confirmation_backoff_factor(now);
   }
   const Duration elapsed = now - channel.join_start_time;
   // The probe from the first port is probably on its way, and leaving that port would move the channel at the owner.
@@ -167,7 +171,9 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
   send_join_request(index, session_ ? session_->handshake : get_open_handshake(), elapsed >= urgent_request_delay,
                     is_redundant ? session_->owner : no_server);
   if (is_redundant) listener_.restore_previous_port(index);
-  const Duration interval = get_request_interval(elapsed, has_term);
+  // The servers answer such a channel, only late, so quick repeats would add to their load and take a port each.
+  const bool is_group_busy = channel.timeout_count >= min_busy_timeout_count;
+  const Duration interval = is_group_busy ? late_request_interval : get_request_interval(elapsed, has_term);
   const Duration silence = has_term ? now - session_->link.get_last_receive_time() : 0s;
   const bool is_searching = silence > min_search_silence && silence < max_search_silence;
   return channel.next_send_time = now + (is_searching ? std::min(interval, search_request_interval) : interval);
@@ -185,13 +191,18 @@ TimePoint Agent::Impl::poll_late_join(ChannelIndex index, TimePoint now) {
   return channel.next_probe_time = now + (is_outage ? outage_probe_interval : late_probe_interval);
 }
 
+int Agent::Impl::get_confirmation_backoff_factor(TimePoint now) const {
+  return static_cast<int>(
+      std::clamp<int64_t>((now - session_->start_time) / timing::join_limit, 1, max_confirmation_backoff_factor));
+}
+
 TimePoint Agent::Impl::poll_confirmation_ports(TimePoint now) {
   if (session_->term) return no_deadline;
   if (now < confirmation_port_deadline_) return confirmation_port_deadline_;
   for (ChannelIndex index = 0; index < channels_.size(); ++index) {
     if (channels_[index].state != JoinState::unavailable) listener_.request_new_port(index);
   }
-  return confirmation_port_deadline_ = now + confirmation_port_timeout;
+  return confirmation_port_deadline_ = now + confirmation_port_timeout * get_confirmation_backoff_factor(now);
 }
 
 // A channel that has not joined confirms too: a late refusal may have ended the join of the channel that brought the
@@ -202,7 +213,7 @@ TimePoint Agent::Impl::poll_confirmation(TimePoint now) {
   for (ChannelIndex index = 0; index < channels_.size(); ++index) {
     if (channels_[index].state == JoinState::waiting) send_confirmation(index);
   }
-  return next_confirmation_time_ = now + confirmation_interval;
+  return next_confirmation_time_ = now + confirmation_interval * get_confirmation_backoff_factor(now);
 }
 
 TimePoint Agent::Impl::get_rejoin_start_time() const {

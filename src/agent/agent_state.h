@@ -75,10 +75,13 @@ class Agent::Impl {
 
   struct Session {
     Session(Impl& agent, const NoiseInitiator& accepted_handshake, TimePoint now)
-        : handshake(accepted_handshake), link(agent.options_.link, agent.pool_, agent.listener_, now) {}
+        : handshake(accepted_handshake),
+          start_time(now),
+          link(agent.options_.link, agent.pool_, agent.listener_, now) {}
 
     // Channels that have not joined repeat this request, and each receives `response`.
     NoiseInitiator handshake;
+    TimePoint start_time;
     Bytes response;
     SessionKeys keys;
     SubscriberAddresses addresses;
@@ -138,6 +141,7 @@ class Agent::Impl {
   Duration draw_retry_delay(const Refusal& refusal);
   TimePoint poll_channel(ChannelIndex index, TimePoint now);
   TimePoint poll_late_join(ChannelIndex index, TimePoint now);
+  [[nodiscard]] int get_confirmation_backoff_factor(TimePoint now) const;
   TimePoint poll_confirmation_ports(TimePoint now);
   TimePoint poll_confirmation(TimePoint now);
   // Returns the time from which the session counts as without an owner.

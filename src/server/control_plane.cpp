@@ -43,6 +43,7 @@ class ControlPlane::Impl {
       : options_(options),
         read_wall_clock_(environment.read_wall_clock),
         post_command_(std::move(environment.post_command)),
+        get_command_backlog_(std::move(environment.get_command_backlog)),
         context_(options.server_id, environment.store, environment.random, now),
         directory_(context_),
         messenger_(context_, directory_, options.group_key, options.control_address, environment.control_sender,
@@ -322,7 +323,13 @@ class ControlPlane::Impl {
       return;
     }
     join_tracker_.handle_reply(header->bundle_id, reply);
-    post_bundle_command(header->bundle_id, SendToSite{*path, Bytes(datagram.begin(), datagram.end())});
+    const uint16_t worker_index = get_worker_index(header->bundle_id, options_.worker_count);
+    if (get_command_backlog_(worker_index) >= SendToSite::max_backlog_size) {
+      ++context_.drops[DropReason::overload];
+      return;
+    }
+    post_command_(worker_index,
+                  SendToSite{*path, Bytes(datagram.begin(), datagram.end()), context_.now + timing::join_limit});
   }
 
   void handle_event(uint16_t worker_index, WorkerStatus status) {
@@ -403,6 +410,7 @@ class ControlPlane::Impl {
   const ServerOptions& options_;
   std::function<WallTime()> read_wall_clock_;
   std::function<void(uint16_t, WorkerCommand)> post_command_;
+  std::function<size_t(uint16_t)> get_command_backlog_;
   ControlContext context_;
   Directory directory_;
   Messenger messenger_;

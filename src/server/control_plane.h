@@ -25,6 +25,8 @@ struct ControlEnvironment {
   RandomSource& random;
   // Passes a command to Worker::handle_command(), in order and without loss or blocking.
   std::function<void(uint16_t worker_index, WorkerCommand)> post_command;
+  // Returns the number of posted commands that the worker has not handled.
+  std::function<size_t(uint16_t worker_index)> get_command_backlog;
   // Only for audit records, the expiry of an enrolment and the periods of data caps.
   std::function<WallTime()> read_wall_clock = stackbond::read_wall_clock;
   // Adds what only the daemon knows.

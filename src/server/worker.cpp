@@ -19,6 +19,8 @@ constexpr Duration silence_check_interval = max_site_silence / 3;
 // A channel's data for a stale term reaches the control thread at most this often.
 constexpr Duration stale_data_interval = 20ms;
 constexpr size_t stale_data_filter_size = 4096;
+// The site has repeated an older request, and would soon close the port to which its reply goes.
+constexpr Duration max_request_delay = timing::resume_limit;
 
 }  // namespace
 
@@ -46,6 +48,7 @@ class Worker::Impl {
     datagram_delay_ = std::max(datagram_delay_, queue_delay);
     const auto header = parse_header(datagram);
     if (!header) return refuse_unknown_version(path, datagram, now);
+    if (header->type != DatagramType::data && queue_delay > max_request_delay) return count_drop(DropReason::overload);
     if (header->type == DatagramType::stall_report) return handle_stall_report(path, *header, datagram, now);
     if (header->type != DatagramType::data) return handle_handshake_datagram(path, *header, datagram, now);
     const bool is_admitted = ingress_.refresh_slot(*header, path.remote.address, now);
@@ -114,7 +117,8 @@ class Worker::Impl {
     bundles_.request_poll(command.bundle_id);
   }
 
-  void handle_command(const SendToSite& command, TimePoint /*now*/) {
+  void handle_command(const SendToSite& command, TimePoint now) {
+    if (now >= command.expiry_time) return count_drop(DropReason::overload);
     transport_.send_from_ingress(command.path, command.datagram);
   }
 

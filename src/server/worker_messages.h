@@ -110,9 +110,14 @@ struct RemoveBundle {
   bool requires_idle = false;
 };
 
+// A reply to a site's request. The site repeats that request, so the reply may be dropped.
 struct SendToSite {
+  // The control thread drops it while the worker has this many commands left.
+  static constexpr size_t max_backlog_size = 4096;
+
   DatagramPath path;
   Bytes datagram;
+  TimePoint expiry_time = no_deadline;
 };
 
 struct QueryBundles {

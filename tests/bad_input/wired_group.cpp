@@ -36,7 +36,8 @@ WiredGroup::Server::Server(WiredGroup& group, uint16_t index)
               [this](WorkerEvent event) { events.push_back(std::move(event)); }, [this] { return events.size(); }}),
       control_plane(options,
                     {control_sender, management_streams, group.store_, group.random_,
-                     [this](uint16_t, WorkerCommand command) { commands.push_back(std::move(command)); }},
+                     [this](uint16_t, WorkerCommand command) { commands.push_back(std::move(command)); },
+                     [this](uint16_t) { return commands.size(); }},
                     group.now_) {
   // The gateway knows each trunk by the server's stream identifier, and numbers its own connections from 1.
   trunks.last_stream_id = (uint64_t{index} + 1) << 32;

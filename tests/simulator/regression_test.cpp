@@ -62,6 +62,7 @@ class ScriptedGroup final : public AgentListener {
   void handle_session_started(const SubscriberAddresses& /*addresses*/) override {}
   void handle_session_ended() override {}
   void handle_join_accepted(ChannelIndex channel) override { accepted_channels.push_back(channel); }
+  void request_new_port(ChannelIndex /*channel*/) override { ++port_count; }
 
   Bytes make_response(const JoinResponsePayload& payload) {
     const auto responder =
@@ -78,6 +79,7 @@ class ScriptedGroup final : public AgentListener {
   KeyPair identity = KeyPair::from_private_key(random.generate_array<sizeof(Key)>());
   std::vector<Bytes> datagrams;
   std::vector<ChannelIndex> accepted_channels;
+  size_t port_count = 0;
 };
 
 TEST(RegressionTest, PacketWithoutASessionCountsAsADrop) {
@@ -125,6 +127,44 @@ TEST(RegressionTest, SessionIsConfirmedAlthoughEveryChannelWasRefused) {
 
   ASSERT_EQ(group.datagrams.size(), 1);
   EXPECT_EQ(std::get<ChannelHeader>(parse_channel_header(group.datagrams[0])).type, DatagramType::confirmation);
+}
+
+TEST(RegressionTest, AgentBacksOffWhileItsSessionStaysPending) {
+  ScriptedGroup group;
+  PacketPool pool(1 << 20);
+  Agent agent(
+      {ScriptedGroup::bundle_id, KeyPair::from_private_key({1}), group.identity.public_key, {ChannelPolicy::normal}},
+      pool, group, group.random);
+  TimePoint now;
+  agent.poll(now);
+  agent.handle_datagram(0, group.make_response({.is_accepted = true}), now);
+  while (now < TimePoint{10s}) now = agent.poll(now);
+  group.datagrams.clear();
+  group.port_count = 0;
+
+  while (now < TimePoint{20s}) now = agent.poll(now);
+
+  EXPECT_THAT(group.datagrams.size(), testing::AllOf(testing::Gt(20), testing::Lt(40)));
+  EXPECT_THAT(group.port_count, testing::AllOf(testing::Gt(4), testing::Lt(10)));
+}
+
+// Each refusal comes 600 ms after the start of its join.
+TEST(RegressionTest, AgentTakesFewPortsWhileABusyGroupRefusesIt) {
+  ScriptedGroup group;
+  PacketPool pool(1 << 20);
+  Agent agent(
+      {ScriptedGroup::bundle_id, KeyPair::from_private_key({1}), group.identity.public_key, {ChannelPolicy::normal}},
+      pool, group, group.random);
+  TimePoint now;
+  for (int join_count = 0; join_count < 8; ++join_count) {
+    group.datagrams.clear();
+    group.port_count = 0;
+    const TimePoint refusal_time = now + 600ms;
+    while (now < refusal_time) now = std::min(agent.poll(now), refusal_time);
+    agent.handle_datagram(0, group.make_response({.refusal = make_refusal(RefusalReason::timeout)}), now);
+    now = agent.poll(now);
+  }
+  EXPECT_LE(group.port_count, 3);
 }
 
 TEST(RegressionTest, AgentDialsAgainAtOnceIfItsPendingSessionWasDiscarded) {

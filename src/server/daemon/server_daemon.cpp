@@ -119,6 +119,8 @@ class ServerDaemon {
                 [this](uint16_t worker_index, WorkerCommand command) {
                   workers_.at(worker_index)->get_commands().push(std::move(command));
                 },
+            .get_command_backlog =
+                [this](uint16_t worker_index) { return workers_.at(worker_index)->get_commands().get_backlog_size(); },
             .fill_host_status =
                 [this](management::ServerStatus& status) { *status.mutable_routing() = bird_.get_status(); }};
   }

@@ -17,7 +17,6 @@ constexpr size_t queue_capacity = 8192;
 // Trunks and commands wait while the bundles have work left, so an overload queues at the gateways. This bound keeps
 // the trunks' heartbeats and the calls on time.
 constexpr Duration max_backlog_duration = 8ms;
-constexpr size_t max_commands_per_iteration = 128;
 
 UdpSenderOptions get_tunnel_sender_options(const ServerOptions& options, FrameSocket* frame_socket) {
   return {.max_segment_size = get_udp_payload_size(options.tunnel_address.address, options.fabric_mtu),
@@ -124,8 +123,9 @@ void WorkerThread::handle_tunnel_datagrams(std::span<const ReceivedDatagram> dat
 void WorkerThread::add_descriptors() {
   for (WorkerEndpoint& endpoint : site_endpoints_) endpoint.add_readers(loop_);
   tunnel_endpoint_.add_readers(loop_);
+  // The worker handles every waiting command, because each request that it reads in an iteration causes one.
   loop_.add_reader(commands_.get_descriptor(), [this] {
-    return commands_.consume_messages(max_commands_per_iteration, [this](WorkerCommand command) {
+    return commands_.consume_messages(queue_capacity, [this](WorkerCommand command) {
       worker_.handle_command(std::move(command), read_monotonic_clock());
     });
   });
