@@ -5,7 +5,7 @@
 namespace stackbond {
 namespace {
 
-// A chunk of 512 accounts with this many rows stays below etcd's limit for a request.
+// Of the current generation. The earlier ones share the sum of both.
 constexpr size_t max_term_count = 8;
 constexpr size_t max_gateway_row_count = 32;
 
@@ -162,6 +162,16 @@ void add_gateway_row(const GatewayRow& row, uint64_t unconfirmed_count, GatewayB
   base.sequence_error_count += row.sequence_error_count;
 }
 
+// Returns the oldest first. A restore raises the epochs, so they order the generations.
+std::vector<const AccountSection*> list_sections_by_age(const std::vector<AccountSection>& sections) {
+  std::vector<const AccountSection*> result;
+  for (const AccountSection& section : sections) result.push_back(&section);
+  std::ranges::sort(result, {}, [](const AccountSection* section) {
+    return std::pair(section->terms.empty() ? section->term_base.end_term : section->terms.back().key, section->key);
+  });
+  return result;
+}
+
 }  // namespace
 
 std::optional<Account> Account::decode_bytes(ByteView bytes) {
@@ -276,7 +286,22 @@ void Account::fold_rows(Generation generation, uint64_t end_index, Term end_term
   erase_folded_rows(*section);
 }
 
+// The latest term and tenure of a generation stay, because a later restore can bring newer copies of them.
+void Account::limit_earlier_rows(Generation generation) {
+  size_t row_count = 0;
+  std::vector<const AccountSection*> sections = list_sections_by_age(sections_);
+  std::ranges::reverse(sections);
+  for (const AccountSection* section : sections) {
+    if (section->key == generation) continue;
+    row_count += section->terms.size() + section->gateways.size() + section->receipts.size();
+    if (row_count <= max_term_count + max_gateway_row_count) continue;
+    fold_rows(section->key, section->gateways.empty() ? 0 : section->gateways.back().key.tenure_index,
+              section->terms.empty() ? Term() : section->terms.back().key, Incarnation{});
+  }
+}
+
 void Account::limit_rows(Generation generation, Incarnation process) {
+  if (sections_.size() > 2) limit_earlier_rows(generation);
   const auto section = std::ranges::find(sections_, generation, &AccountSection::key);
   if (section == sections_.end()) return;
   const std::vector<TermRow>& terms = section->terms;
@@ -294,15 +319,9 @@ std::span<const TermRow> Account::get_terms(Generation generation) const {
   return section != sections_.end() ? std::span(section->terms) : std::span<const TermRow>();
 }
 
-// A restore raises the epochs, so they order the generations.
 TermSummary Account::summarize_terms(std::vector<HolderCorrection>& corrections) const {
-  std::vector<const AccountSection*> sections;
-  for (const AccountSection& section : sections_) sections.push_back(&section);
-  std::ranges::sort(sections, {}, [](const AccountSection* section) {
-    return std::pair(section->terms.empty() ? section->term_base.end_term : section->terms.back().key, section->key);
-  });
   TermSummary summary;
-  for (const AccountSection* section : sections) {
+  for (const AccountSection* section : list_sections_by_age(sections_)) {
     summary.append_summary(section->term_base.summary, corrections);
     for (const TermRow& term : section->terms) summary.append_term(term, corrections);
   }

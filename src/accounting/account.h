@@ -104,7 +104,7 @@ class Account {
   // Folds the gateway rows below `end_index`, and the terms below `end_term`. It keeps the latest term, and the rows
   // in which `process` has queued packets.
   void fold_rows(Generation generation, uint64_t end_index, Term end_term, Incarnation process);
-  // Folds the oldest rows, however recent, while there are too many.
+  // Folds the oldest rows, however recent, while there are too many: in `generation`, and in all others together.
   void limit_rows(Generation generation, Incarnation process);
 
   [[nodiscard]] bool is_empty() const { return sections_.empty(); }
@@ -118,6 +118,7 @@ class Account {
   friend bool operator==(const Account&, const Account&) = default;
 
  private:
+  void limit_earlier_rows(Generation generation);
   [[nodiscard]] TermSummary summarize_terms(std::vector<HolderCorrection>& corrections) const;
 
   // Sorted by their keys.

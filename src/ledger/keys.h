@@ -51,7 +51,7 @@ std::string make_drain_key(ServerId server_id);
 std::string make_gateway_key(GatewayId gateway_id);
 std::string make_drain_key(GatewayId gateway_id);
 std::string make_shard_key(ShardId shard_id);
-// Holds the shard's AccountChunk records by chunk index.
+// Holds the shard's AccountChunk records. See account_chunks.h.
 std::string make_account_prefix(ShardId shard_id);
 // A chunk holds the accounts of so many consecutive bundle identifiers.
 inline constexpr uint32_t account_chunk_size = 512;

@@ -120,17 +120,20 @@ std::optional<UsageMap> read_lost_shard_usage(LedgerClient& client, ShardId shar
   for (const Pool& pool : read_pools(client)) {
     if (std::ranges::count(list_blocks(pool), shard_id, &PoolBlock::shard_id) > 0) return std::nullopt;
   }
-  UsageMap totals;
+  std::map<BundleId, Account> accounts;
   for (const KeyValue& entry : client.read_prefix(make_account_prefix(shard_id))) {
     const auto chunk = parse_ledger_record<ledger::AccountChunk>(entry);
-    for (const ledger::Account& account : chunk.accounts()) {
-      UsageTotals& usage = totals[BundleId{account.bundle_id()}];
-      const AccountUsage stored = read_account(account).compute_totals().get_usage();
-      usage.set_down_bytes(stored.down_bytes);
-      usage.set_up_bytes(stored.up_bytes);
-      usage.set_down_packets(stored.down_packets);
-      usage.set_up_packets(stored.up_packets);
-    }
+    for (const ledger::Account& record : chunk.accounts())
+      accounts[BundleId{record.bundle_id()}].merge_account(read_account(record));
+  }
+  UsageMap totals;
+  for (const auto& [bundle_id, account] : accounts) {
+    UsageTotals& usage = totals[bundle_id];
+    const AccountUsage stored = account.compute_totals().get_usage();
+    usage.set_down_bytes(stored.down_bytes);
+    usage.set_up_bytes(stored.up_bytes);
+    usage.set_down_packets(stored.down_packets);
+    usage.set_up_packets(stored.up_packets);
   }
   return totals;
 }

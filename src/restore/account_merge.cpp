@@ -1,5 +1,6 @@
 #include "restore/account_merge.h"
 
+#include "ledger/account_chunks.h"
 #include "ledger/account_record.h"
 #include "ledger/keys.h"
 #include "provisioning/ledger_client.h"
@@ -9,10 +10,7 @@ namespace stackbond {
 void AccountMerge::add_chunk(const KeyValue& entry) {
   const auto copy = parse_ledger_record<ledger::AccountChunk>(entry);
   const auto [stored, is_new] = chunks_.try_emplace(entry.key, copy);
-  if (is_new) return;
-  ledger::AccountChunk& chunk = stored->second;
-  for (const ledger::Account& account : copy.accounts()) merge_account(account, chunk);
-  chunk.set_unattributed_count(std::max(chunk.unattributed_count(), copy.unattributed_count()));
+  if (!is_new) merge_chunk(copy, stored->second);
 }
 
 void AccountMerge::add_cached_account(const management::CachedRecord& cached) {
@@ -26,7 +24,16 @@ void AccountMerge::add_cached_account(const management::CachedRecord& cached) {
 void AccountMerge::add_empty_chunk(ShardId shard_id) { chunks_.try_emplace(make_account_prefix(shard_id) + "0"); }
 
 void AccountMerge::visit_chunks(const EntryVisitor& visit_entry) const {
-  for (const auto& [key, chunk] : chunks_) visit_entry({key, chunk.SerializeAsString()});
+  std::map<std::string, AccountChunks> chunks_by_prefix;
+  for (const auto& [key, chunk] : chunks_) {
+    const std::optional<uint32_t> key_id = parse_key_id(key);
+    if (!key_id) throw std::runtime_error("the key of an account record ends in no number: " + key);
+    chunks_by_prefix[key.substr(0, key.rfind('/') + 1)][*key_id] = chunk;
+  }
+  for (auto& [prefix, chunks] : chunks_by_prefix) {
+    split_large_chunks(chunks);
+    for (const auto& [key_id, chunk] : chunks) visit_entry({prefix + std::to_string(key_id), chunk.SerializeAsString()});
+  }
 }
 
 }  // namespace stackbond

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "accounting/site_limiter.h"
+#include "base/random.h"
 #include "ledger/account_record.h"
 
 namespace stackbond {
@@ -161,6 +162,23 @@ TEST(AccountTest, RowsStayBoundedUnderEndlessFailovers) {
   }
   EXPECT_EQ(account.compute_totals().down.delivered_bytes, 10'000);
   EXPECT_EQ(count_explained_packets(account), 2000);
+}
+
+// A record has a 16-bit length for an account.
+TEST(AccountTest, RestoreAddsUnder200Bytes) {
+  constexpr uint32_t restore_count = 200;
+  constexpr uint32_t failover_count = 30;
+  Account account;
+  for (uint32_t index = 0; index < restore_count * failover_count; ++index) {
+    const Generation generation{mix_bits(index / failover_count)};
+    const RowKey holder{index % failover_count + 1, Incarnation{mix_bits(index + 1)}};
+    account.merge_term(generation, make_term(index + 1, {.handed_count = 1, .writer = holder}, {.sent_bytes = 10}));
+    account.get_gateway_row(generation, holder) = {.key = holder, .entered_count = 2, .handed_count = 1};
+    account.limit_rows(generation, holder.process);
+  }
+  EXPECT_LT(account.encode_bytes().size(), 200 * restore_count);
+  EXPECT_EQ(account.compute_totals().down.delivered_bytes, 10 * restore_count * failover_count);
+  EXPECT_EQ(count_explained_packets(account), 2 * restore_count * failover_count);
 }
 
 TEST(AccountTest, LimitOfTheRowsKeepsWhatAFailedHolderHasHandedOut) {

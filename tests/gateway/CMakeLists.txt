@@ -1,1 +1,1 @@
-stackbond_add_tests(gateway stackbond_gateway stackbond_server)
+stackbond_add_tests(gateway stackbond_gateway stackbond_restore stackbond_server)

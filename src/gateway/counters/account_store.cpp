@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/account_chunks.h"
 #include "ledger/account_record.h"
 #include "ledger/keys.h"
 
@@ -29,30 +30,38 @@ void AccountStore::start_merge(Incarnation restored_tenure) {
   watch_.reset();
   unmerged_chunks_.reset();
   watch_.emplace(context_.store, make_account_prefix(fence_.get_shard_id()), [this](WatchUpdate update) {
-    if (!unmerged_chunks_) unmerged_chunks_ = std::move(update.entries);
+    if (unmerged_chunks_) return;
+    unmerged_chunks_.emplace();
+    for (KeyValue& entry : update.entries)
+      (*unmerged_chunks_)[get_chunk_index(parse_key_id(entry.key).value_or(0))].push_back(std::move(entry));
   });
 }
 
 TimePoint AccountStore::merge_next_chunk() {
   if (!unmerged_chunks_) return no_deadline;
-  if (!unmerged_chunks_->empty()) {
-    merge_chunk(unmerged_chunks_->back());
-    unmerged_chunks_->pop_back();
-  }
+  if (!unmerged_chunks_->empty()) merge_parts(unmerged_chunks_->extract(unmerged_chunks_->begin()).mapped());
   if (unmerged_chunks_->empty()) watch_.reset();
   return context_.now + 1us;
 }
 
-void AccountStore::merge_chunk(const KeyValue& entry) {
-  const auto chunk_index = parse_key_id(entry.key);
-  if (chunk_index) revisions_[*chunk_index] = entry.revision;
-  ledger::AccountChunk chunk;
-  if (!chunk_index || !chunk.ParseFromString(entry.value))
-    return spdlog::error("ignoring a malformed account record: key={}", entry.key);
-  unattributed_count_ = std::max(unattributed_count_, chunk.unattributed_count());
-  for (const ledger::Account& record : chunk.accounts()) {
-    FencedBundle& bundle = fence_.get_bundle(BundleId{record.bundle_id()});
-    const Account account = read_account(record);
+// The key of a chunk that has been split has older copies, whose last session may have ended.
+void AccountStore::merge_parts(std::span<const KeyValue> entries) {
+  std::map<BundleId, Account> accounts;
+  for (const KeyValue& entry : entries) {
+    const auto key_id = parse_key_id(entry.key);
+    if (key_id) revisions_[*key_id] = entry.revision;
+    ledger::AccountChunk chunk;
+    if (!key_id || !chunk.ParseFromString(entry.value)) {
+      spdlog::error("ignoring a malformed account record: key={}", entry.key);
+      continue;
+    }
+    unattributed_count_ = std::max(unattributed_count_, chunk.unattributed_count());
+    for (const ledger::Account& record : chunk.accounts())
+      accounts[BundleId{record.bundle_id()}].merge_account(read_account(record));
+    read_final_positions(chunk);
+  }
+  for (const auto& [bundle_id, account] : accounts) {
+    FencedBundle& bundle = fence_.get_bundle(bundle_id);
     bundle.counters.merge_account(account);
     bundle.saved_usage = account.compute_totals().get_usage();
     // An earlier holder has served that session.
@@ -61,6 +70,9 @@ void AccountStore::merge_chunk(const KeyValue& entry) {
       bundle.position.start_recovered_session(session_id);
     bundle.mark_changed();
   }
+}
+
+void AccountStore::read_final_positions(const ledger::AccountChunk& chunk) {
   if (restored_tenure_ == Incarnation{} || Incarnation{chunk.final_tenure()} != restored_tenure_) return;
   for (const auto& [bundle_id, bytes] : chunk.final_positions()) {
     ByteReader reader(view_bytes(bytes));
@@ -108,39 +120,47 @@ TimePoint AccountStore::poll(Revision shard_revision) {
 }
 
 size_t AccountStore::write_chunk(uint32_t chunk_index, Revision shard_revision, bool is_requested) {
-  ledger::AccountChunk chunk;
+  AccountChunks parts;
+  ledger::AccountChunk& chunk = parts[chunk_index];
   chunk.set_unattributed_count(unattributed_count_);
-  std::vector<std::pair<FencedBundle*, AccountUsage>> usages;
   for (uint32_t offset = 0; offset < account_chunk_size; ++offset) {
     FencedBundle* const bundle = fence_.find_bundle(BundleId{chunk_index * account_chunk_size + offset});
     if (bundle == nullptr) continue;
     ChangeLog<FencedBundle>::clear_ledger_flag(*bundle);
     const Account& account = bundle->counters.get_account();
-    if (account.is_empty()) continue;
-    *chunk.add_accounts() = make_account_record(bundle->id, account);
-    usages.emplace_back(bundle, account.compute_totals().get_usage());
+    if (!account.is_empty()) *chunk.add_accounts() = make_account_record(bundle->id, account);
   }
   if (chunk.ByteSizeLong() == 0) return 0;
-  const std::string key = make_account_prefix(fence_.get_shard_id()) + std::to_string(chunk_index);
-  const auto handle_result = [this, chunk_index, is_requested, usages](const TransactionResult& result) {
+  const auto account_count = static_cast<size_t>(chunk.accounts_size());
+  split_large_chunks(parts);
+  for (const auto& [key_id, part] : parts) commit_part({chunk_index, key_id, is_requested}, part, shard_revision);
+  return account_count;
+}
+
+void AccountStore::commit_part(PartWrite write, const ledger::AccountChunk& part, Revision shard_revision) {
+  std::vector<std::pair<FencedBundle*, AccountUsage>> usages;
+  for (const ledger::Account& record : part.accounts()) {
+    FencedBundle* const bundle = fence_.find_bundle(BundleId{record.bundle_id()});
+    usages.emplace_back(bundle, bundle->counters.get_account().compute_totals().get_usage());
+  }
+  const std::string key = make_account_prefix(fence_.get_shard_id()) + std::to_string(write.key_id);
+  const auto handle_result = [this, write, usages](const TransactionResult& result) {
     --commit_count_;
     if (!result.is_applied) {
-      if (result.current[0].revision != revisions_[chunk_index]) merge_chunk(result.current[0]);
-      if (is_requested) requested_chunk_indexes_.insert(chunk_index);
-      return fence_.get_changes().mark_chunk(chunk_index);
+      if (result.current[0].revision != revisions_[write.key_id]) merge_parts({result.current.data(), 1});
+      if (write.is_requested) requested_chunk_indexes_.insert(write.chunk_index);
+      return fence_.get_changes().mark_chunk(write.chunk_index);
     }
-    revisions_[chunk_index] = result.revision;
-    if (context_.is_stopping && final_chunk_indexes_.insert(chunk_index).second)
-      context_.final_wait_start_time = context_.now;
+    revisions_[write.key_id] = result.revision;
+    if (context_.is_stopping && final_key_ids_.insert(write.key_id).second) context_.final_wait_start_time = context_.now;
     for (const auto& [bundle, usage] : usages) bundle->saved_usage = usage;
   };
   ++commit_count_;
   context_.store.commit_transaction(
-      {{{key, revisions_[chunk_index]}, {make_shard_key(fence_.get_shard_id()), shard_revision}},
-       {{key, chunk.SerializeAsString()}},
+      {{{key, revisions_[write.key_id]}, {make_shard_key(fence_.get_shard_id()), shard_revision}},
+       {{key, part.SerializeAsString()}},
        /*is_deferrable=*/true},
       handle_result);
-  return static_cast<size_t>(chunk.accounts_size());
 }
 
 }  // namespace stackbond

@@ -36,20 +36,29 @@ class AccountStore {
   [[nodiscard]] bool is_idle() const { return commit_count_ == 0 && !fence_.get_changes().has_changed_chunk(); }
 
  private:
-  void merge_chunk(const KeyValue& entry);
+  // See account_chunks.h.
+  struct PartWrite {
+    uint32_t chunk_index = 0;
+    uint32_t key_id = 0;
+    bool is_requested = false;
+  };
+
+  void merge_parts(std::span<const KeyValue> entries);
+  void read_final_positions(const ledger::AccountChunk& chunk);
   // Returns the number of accounts.
   size_t write_chunk(uint32_t chunk_index, Revision shard_revision, bool is_requested);
+  void commit_part(PartWrite write, const ledger::AccountChunk& part, Revision shard_revision);
 
   ShardContext& context_;
   EpochFence& fence_;
-  // By chunk index. A wrong one costs a retry.
+  // By the key's number. A wrong one costs a retry.
   std::map<uint32_t, Revision> revisions_;
   std::set<uint32_t> requested_chunk_indexes_;
-  // Those that a stopping gateway has written at least once.
-  std::set<uint32_t> final_chunk_indexes_;
+  // The keys that a stopping gateway has written at least once.
+  std::set<uint32_t> final_key_ids_;
   // Both exist only until the merge has ended.
   std::optional<ScopedWatch> watch_;
-  std::optional<std::vector<KeyValue>> unmerged_chunks_;
+  std::optional<std::map<uint32_t, std::vector<KeyValue>>> unmerged_chunks_;
   Incarnation restored_tenure_{};
   std::vector<std::pair<BundleId, UpstreamPosition>> final_positions_;
   uint64_t unattributed_count_ = 0;

@@ -1,7 +1,7 @@
 #include "gateway/counters/final_accounts.h"
 
 #include "gateway/counters/fence_report.h"
-#include "ledger/account_record.h"
+#include "ledger/account_chunks.h"
 #include "ledger/keys.h"
 
 namespace stackbond {
@@ -18,23 +18,33 @@ void add_final_accounts(const EpochFence& fence, Incarnation served_tenure, Fina
 }
 
 FinalAccountWriter::FinalAccountWriter(Store& store, GatewayId gateway_id, FinalAccounts accounts)
-    : store_(store), gateway_id_(gateway_id), pending_chunks_(std::move(accounts)) {
+    : store_(store), gateway_id_(gateway_id) {
+  for (auto& [key, chunk] : accounts) add_chunk(key.first, key.second, std::move(chunk));
+}
+
+void FinalAccountWriter::add_chunk(ShardId shard_id, uint32_t key_id, ledger::AccountChunk chunk) {
   // No key has this revision, so the first attempt only reads both keys.
   constexpr Revision unknown_revision = INT64_MAX;
-  for (auto chunk = pending_chunks_.begin(); chunk != pending_chunks_.end(); ++chunk) {
-    const auto [shard_id, chunk_index] = chunk->first;
-    write_chunk(chunk, {.key = make_account_prefix(shard_id) + std::to_string(chunk_index)},
-                {.key = make_shard_key(shard_id), .revision = unknown_revision});
-  }
+  write_chunk(pending_chunks_.try_emplace({shard_id, key_id}, std::move(chunk)).first,
+              {.key = make_account_prefix(shard_id) + std::to_string(key_id)},
+              {.key = make_shard_key(shard_id), .revision = unknown_revision});
 }
 
 void FinalAccountWriter::write_chunk(FinalAccounts::iterator chunk, const KeyValue& stored_chunk,
                                      const KeyValue& stored_shard) {
-  ledger::AccountChunk merged;
+  const auto [shard_id, key_id] = chunk->first;
+  AccountChunks parts;
+  ledger::AccountChunk& merged = parts[key_id];
   if (!merged.ParseFromString(stored_chunk.value)) merged.Clear();
-  for (const ledger::Account& account : chunk->second.accounts()) merge_account(account, merged);
+  merge_chunk(chunk->second, merged);
   merged.set_final_tenure(chunk->second.final_tenure());
   *merged.mutable_final_positions() = chunk->second.final_positions();
+  split_large_chunks(parts);
+  if (!parts.contains(key_id)) {
+    pending_chunks_.erase(chunk);
+    for (auto& [part_key_id, part] : parts) add_chunk(shard_id, part_key_id, std::move(part));
+    return;
+  }
   const auto handle_result = [this, chunk](const TransactionResult& result) {
     ledger::ShardRecord shard;
     if (!result.is_applied && shard.ParseFromString(result.current[1].value) &&

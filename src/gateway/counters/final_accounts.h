@@ -11,7 +11,7 @@
 
 namespace stackbond {
 
-// By shard and chunk index.
+// By shard and the key's number.
 using FinalAccounts = std::map<std::pair<ShardId, uint32_t>, ledger::AccountChunk>;
 
 class EpochFence;
@@ -32,6 +32,7 @@ class FinalAccountWriter {
   [[nodiscard]] bool has_successor() const { return has_successor_; }
 
  private:
+  void add_chunk(ShardId shard_id, uint32_t key_id, ledger::AccountChunk chunk);
   void write_chunk(FinalAccounts::iterator chunk, const KeyValue& stored_chunk, const KeyValue& stored_shard);
 
   Store& store_;
