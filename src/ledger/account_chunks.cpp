@@ -16,7 +16,9 @@ constexpr uint32_t part_key_stride = UINT32_MAX / account_chunk_size + 1;
 
 std::array<ledger::AccountChunk, 2> split_chunk(ledger::AccountChunk chunk, uint32_t bundle_id_mask) {
   std::array<ledger::AccountChunk, 2> halves;
-  const auto select_half = [&](uint32_t bundle_id) -> auto& { return halves[(bundle_id & bundle_id_mask) != 0 ? 1 : 0]; };
+  const auto select_half = [&](uint32_t bundle_id) -> auto& {
+    return halves[(bundle_id & bundle_id_mask) != 0 ? 1 : 0];
+  };
   for (ledger::Account& account : *chunk.mutable_accounts())
     select_half(account.bundle_id()).mutable_accounts()->Add(std::move(account));
   for (const auto& [bundle_id, position] : chunk.final_positions())

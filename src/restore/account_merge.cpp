@@ -32,7 +32,8 @@ void AccountMerge::visit_chunks(const EntryVisitor& visit_entry) const {
   }
   for (auto& [prefix, chunks] : chunks_by_prefix) {
     split_large_chunks(chunks);
-    for (const auto& [key_id, chunk] : chunks) visit_entry({prefix + std::to_string(key_id), chunk.SerializeAsString()});
+    for (const auto& [key_id, chunk] : chunks)
+      visit_entry({prefix + std::to_string(key_id), chunk.SerializeAsString()});
   }
 }
 

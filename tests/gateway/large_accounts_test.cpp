@@ -14,8 +14,9 @@ ledger::AccountChunk make_restored_chunk(uint32_t generation_count) {
   Account account;
   for (uint32_t number = 1; number <= generation_count; ++number) {
     const RowKey holder{number, Incarnation{UINT64_MAX - number}};
-    account.merge_term(Generation{UINT64_MAX - number},
-                       {{Epoch{number}, 0}, SessionId{number}, {.writer = holder}, {.sent_bytes = bytes_per_generation}});
+    account.merge_term(
+        Generation{UINT64_MAX - number},
+        {{Epoch{number}, 0}, SessionId{number}, {.writer = holder}, {.sent_bytes = bytes_per_generation}});
   }
   ledger::AccountChunk chunk;
   const ledger::Account record = make_account_record(bundle_id, account);
@@ -32,7 +33,8 @@ class LargeAccountsTest : public GatewayTest {
     while (make_restored_chunk(stored_generation_count + 1).ByteSizeLong() < max_value_size) ++stored_generation_count;
     store_.write_key(prefix + "0", make_restored_chunk(stored_generation_count).SerializeAsString());
     store_.repeats_transaction = [](const Transaction& transaction) {
-      for (const auto& write : transaction.writes) EXPECT_LT(write.value.value_or("").size(), max_value_size) << write.key;
+      for (const auto& write : transaction.writes)
+        EXPECT_LT(write.value.value_or("").size(), max_value_size) << write.key;
       return false;
     };
   }
@@ -43,13 +45,15 @@ class LargeAccountsTest : public GatewayTest {
       for (const KeyValue& entry : update.entries) {
         ledger::AccountChunk chunk;
         ASSERT_TRUE(chunk.ParseFromString(entry.value));
-        for (const ledger::Account& record : chunk.accounts()) accounts[record.bundle_id()].merge_account(read_account(record));
+        for (const ledger::Account& record : chunk.accounts())
+          accounts[record.bundle_id()].merge_account(read_account(record));
       }
     });
     store_.run_callbacks();
     store_.drop_clients();
     EXPECT_EQ(accounts.size(), account_chunk_size - 1);
-    for (const auto& [id, account] : accounts) EXPECT_EQ(account.compute_totals().down.delivered_bytes, byte_count) << id;
+    for (const auto& [id, account] : accounts)
+      EXPECT_EQ(account.compute_totals().down.delivered_bytes, byte_count) << id;
   }
 
   const std::string prefix = make_account_prefix(ShardId{1});

@@ -152,7 +152,8 @@ void AccountStore::commit_part(PartWrite write, const ledger::AccountChunk& part
       return fence_.get_changes().mark_chunk(write.chunk_index);
     }
     revisions_[write.key_id] = result.revision;
-    if (context_.is_stopping && final_key_ids_.insert(write.key_id).second) context_.final_wait_start_time = context_.now;
+    if (context_.is_stopping && final_key_ids_.insert(write.key_id).second)
+      context_.final_wait_start_time = context_.now;
     for (const auto& [bundle, usage] : usages) bundle->saved_usage = usage;
   };
   ++commit_count_;
