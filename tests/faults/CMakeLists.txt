@@ -26,7 +26,8 @@ foreach(variant short single control)
 endforeach()
 
 # These also run with FRR as the routers, under the same label.
-set(frr_scripts large_downstream_packets_vanish late_router_drops_packets_in_drain
+set(frr_scripts dead_core_link_keeps_default_route
+  large_downstream_packets_vanish late_router_drops_packets_in_drain
   router_carrier_loss_acknowledges_lost_packets router_keeps_dead_default_route routers_loop_packets_in_handover
   slow_bfd_prolongs_takeover status_hides_router_sessions)
 

@@ -234,6 +234,31 @@ TEST_F(InitTest, HostsUseTheRoutersOfTheirZoneWhichMeetOnTheBackbone) {
               AllOf(Not(HasSubstr("core-1")), HasSubstr("neighbor 10.0.0.201 update-source 10.0.0.202")));
 }
 
+TEST_F(InitTest, RoutersWithACoreSessionPassOnNoDefaultRouteOfTheKernel) {
+  const std::string keys = R"([bgp]
+      router_uplink_address = ['172.16.1.2', '172.16.2.2']
+      router_uplink_ipv6_address = ['2001:db8:1::2', '2001:db8:2::2']
+      core_address = ['172.16.1.1', '172.16.2.1']
+      core_ipv6_address = ['2001:db8:1::1', '2001:db8:2::1']
+      core_as = 64602)";
+  run_init("[bgp]", keys);
+  EXPECT_THAT(read_file("routers/10.0.0.254/bird.conf"),
+              AllOf(HasSubstr("neighbor 172.16.2.1 as 64602;"), HasSubstr("via 172.16.2.1 bfd;"),
+                    HasSubstr("gw = 2001:db8:2::1;"), Not(HasSubstr("learn;"))));
+  EXPECT_THAT(read_file("routers/10.0.0.253/frr.conf"),
+              AllOf(HasSubstr("neighbor 172.16.1.1 remote-as 64602"), Not(HasSubstr("redistribute"))));
+  for (const auto& row : std::vector<std::array<std::string, 3>>{
+           {"core_as = 64602", "", "core_as"},
+           {"64602", "64601", "expected another number than router_as and host_as"},
+           {", '172.16.2.1'", "", "expected one for each router_address: 2, got 1"},
+           {"172.16.2.1", "172.16.2.2", "172.16.2.2 is router_uplink_address too"},
+           {"172.16.2.1", "2001:db8::9", "expected an IPv4 address"},
+           {"core_ipv6_address", "#", "IPv6 needs both core_ipv6_address and router_uplink_ipv6_address"}}) {
+    const std::string wrong_keys = absl::StrReplaceAll(keys, {{row[0], row[1]}});
+    EXPECT_THAT([&] { run_init("[bgp]", wrong_keys); }, ThrowsMessage<ConfigError>(HasSubstr(row[2])));
+  }
+}
+
 TEST_F(InitTest, NamesTheCauseOfAWrongPlan) {
   const std::vector<std::array<std::string, 3>> cases{
       {"id = 2", "id = 1", "same id, name or address as core-1"},

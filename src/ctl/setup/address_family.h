@@ -18,6 +18,7 @@ struct AddressFamily {
   const char* nftables_keyword;
   const char* frr_keyword;
   const char* default_prefix;
+  std::array<const char*, 2> default_prefix_halves;
 
   [[nodiscard]] std::vector<std::string> select_prefixes(const std::vector<IpPrefix>& prefixes) const {
     std::vector<std::string> texts;
@@ -34,7 +35,8 @@ struct AddressFamily {
   }
 };
 
-inline constexpr std::array address_families{AddressFamily{true, "ipv4", "4", "ip", "ip", "0.0.0.0/0"},
-                                             AddressFamily{false, "ipv6", "6", "ip6", "ipv6", "::/0"}};
+inline constexpr std::array address_families{
+    AddressFamily{true, "ipv4", "4", "ip", "ip", "0.0.0.0/0", {"0.0.0.0/1", "128.0.0.0/1"}},
+    AddressFamily{false, "ipv6", "6", "ip6", "ipv6", "::/0", {"::/1", "8000::/1"}}};
 
 }  // namespace stackbond

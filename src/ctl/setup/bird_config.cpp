@@ -13,6 +13,12 @@ ipv6 table links6;
 protocol direct { ipv6 { table links6; }; }
 )";
 
+constexpr const char* kernel_route_lines = R"(  # Learns that route, which the hosts and the other routers get.
+  learn;
+  # Only a scan shows that its link has lost the carrier.
+  scan time 1;
+)";
+
 std::string format_bfd_protocol(const BgpPlan& bgp) {
   if (bgp.bfd_interval_ms == 0) return "";
   return fmt::format(R"(
@@ -127,14 +133,14 @@ protocol bgp '{1}' from session {{
 )",
                                  router.address.to_string(), peer.address.to_string(), bgp.router_as, bgp.hold_time_s);
   for (const AddressFamily& family : address_families) {
-    text += fmt::format("  {} {{ import all; export where source != RTS_STATIC; {}}};\n", family.name,
+    text += fmt::format("  {} {{ import all; export where source != RTS_STATIC || net.len <= 1; {}}};\n", family.name,
                         format_next_hop(family, router.ipv6_address));
   }
   return text + "}\n";
 }
 
 std::string format_core_filter(const BgpPlan& bgp, const RouterPlan& router) {
-  if (router.zone.empty()) return "";
+  if (router.zone.empty() && !router.core_session) return "";
   std::string rules;
   for (const RouterPlan& peer : bgp.routers) {
     if (peer.zone == router.zone) continue;
@@ -142,13 +148,60 @@ std::string format_core_filter(const BgpPlan& bgp, const RouterPlan& router) {
                          peer.get_session_addresses(router).address.to_string(), bgp.router_as);
   }
   return fmt::format(R"(
-# For the session with the core (zones.md), which should send each packet to the zone that serves it.
+# For the session with the core, which should send each packet to the zone that serves it.
 filter to_core {{
-  if source != RTS_BGP || net.len = 0 then reject;
+  if source != RTS_BGP || net.len <= 1 then reject;
 {}  accept;
 }}
 )",
                      rules);
+}
+
+// BFD runs only over IPv4, so the IPv6 routes resolve through an IPv4 route that it watches.
+std::string format_uplink_routes(const BgpPlan& bgp, const CoreSession& session) {
+  const std::string core_address = session.core.address.to_string();
+  std::string text = fmt::format(R"(
+# The router's own default route, which ends with the core's BFD session. It and the other routers' also come as two
+# halves, so that no static default route of the kernel keeps a dead uplink in use.
+ipv4 table uplink_state;
+protocol static {{ ipv4 {{ table uplink_state; }}; route {0}/32 via {0}{1}; }}
+)",
+                                 core_address, bgp.bfd_interval_ms > 0 ? " bfd" : "");
+  for (const AddressFamily& family : address_families) {
+    const std::optional<IpAddress> next_hop = family.is_ipv4 ? session.core.address : session.core.ipv6_address;
+    if (!next_hop) continue;
+    text += fmt::format(R"({0} table uplink{1};
+protocol static {{
+  {0} {{ table uplink{1}; }};
+  igp table uplink_state;
+  route {2} recursive {5};
+  route {3} recursive {5};
+  route {4} recursive {5};
+}}
+protocol pipe {{
+  table uplink{1};
+  peer table forwarding{1};
+  import none;
+  export filter {{ if dest != RTD_UNICAST then reject; gw = {6}; if net.len = 0 then preference = 50; accept; }};
+}}
+)",
+                        family.name, family.digit, family.default_prefix, family.default_prefix_halves[0],
+                        family.default_prefix_halves[1], core_address, next_hop->to_string());
+  }
+  return text;
+}
+
+std::string format_core_session(const BgpPlan& bgp, const RouterPlan& router) {
+  if (!router.core_session) return "";
+  const CoreSession& session = *router.core_session;
+  std::string text =
+      fmt::format("\nprotocol bgp core from session {{\n  local {} as {};\n  neighbor {} as {};\n",
+                  session.router.address.to_string(), bgp.router_as, session.core.address.to_string(), bgp.core_as);
+  for (const AddressFamily& family : address_families) {
+    text += fmt::format("  {} {{ import none; export filter to_core; {}}};\n", family.name,
+                        format_next_hop(family, session.router.ipv6_address));
+  }
+  return text + "}\n" + format_uplink_routes(bgp, session);
 }
 
 }  // namespace
@@ -189,6 +242,7 @@ std::string format_host_bird_config(const BgpPlan& bgp, const HostPlan& host) {
 }
 
 std::string format_router_bird_config(const GroupPlan& plan, const BgpPlan& bgp, size_t router_index) {
+  const RouterPlan& router = bgp.routers[router_index];
   std::string template_lines;
   std::string protocols;
   for (const AddressFamily& family : address_families) {
@@ -202,11 +256,7 @@ protocol kernel {{
   merge paths on limit 255;
   # Above the metric of the router's own default route.
   metric 2000000000;
-  # Learns that route, which the hosts and the other routers get.
-  learn;
-  # Only a scan shows that its link has lost the carrier.
-  scan time 1;
-  ipv{0} {{ table forwarding{0}; preference 50; import where net = {1}; export all; }};
+{2}  ipv{0} {{ table forwarding{0}; preference 50; import where net = {1}; export all; }};
 }}
 protocol pipe {{
   table forwarding{0};
@@ -215,7 +265,7 @@ protocol pipe {{
   export filter {{ preference = 200; accept; }};
 }}
 )",
-                             family.digit, family.default_prefix);
+                             family.digit, family.default_prefix, router.core_session ? "" : kernel_route_lines);
     if (prefixes.empty()) continue;
     protocols += fmt::format(R"(define subscribers{0} = [ {1}+ ];
 # A packet for an address that no gateway announces must not follow the default route and return.
@@ -226,12 +276,12 @@ protocol static {{ ipv{0} {{ preference 1; }}; route {2} blackhole; }}
   for (const HostPlan& host : plan.hosts) {
     if (const RouterLink* link = host.find_link(router_index)) protocols += format_host_session(plan, bgp, host, *link);
   }
-  const RouterPlan& router = bgp.routers[router_index];
   for (const RouterPlan& peer : bgp.routers) {
     if (peer.address != router.address)
       protocols += format_internal_session(bgp, router.get_session_addresses(peer), peer.get_session_addresses(router));
   }
-  return format_bird_preamble(bgp, router.address, "", template_lines) + protocols + format_core_filter(bgp, router);
+  return format_bird_preamble(bgp, router.address, "", template_lines) + protocols + format_core_filter(bgp, router) +
+         format_core_session(bgp, router);
 }
 
 }  // namespace stackbond

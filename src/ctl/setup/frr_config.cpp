@@ -7,29 +7,37 @@
 namespace stackbond {
 namespace {
 
-// A host or another router.
+// A host, another router or the core.
 struct FrrPeer {
   std::string name;
   IpAddress address;
   // The router's own end of the session.
   IpAddress local_address;
   std::optional<IpAddress> local_ipv6_address;
-  // Null for a router.
+  uint32_t as_number = 0;
+  // Null for any other peer.
   const HostPlan* host = nullptr;
+  bool is_core = false;
 };
 
 std::vector<FrrPeer> list_frr_peers(const GroupPlan& plan, const BgpPlan& bgp, size_t router_index) {
   std::vector<FrrPeer> peers;
   for (const HostPlan& host : plan.hosts) {
     if (const RouterLink* link = host.find_link(router_index))
-      peers.push_back({host.name, link->host_address, link->router_address, link->router_ipv6_address, &host});
+      peers.push_back(
+          {host.name, link->host_address, link->router_address, link->router_ipv6_address, bgp.host_as, &host});
   }
   const RouterPlan& router = bgp.routers[router_index];
   for (const RouterPlan& peer : bgp.routers) {
     if (peer.address == router.address) continue;
     const RouterAddresses& local = router.get_session_addresses(peer);
     peers.push_back({"router-" + peer.address.to_string(), peer.get_session_addresses(router).address, local.address,
-                     local.ipv6_address});
+                     local.ipv6_address, bgp.router_as});
+  }
+  // No host's name has an underscore.
+  if (const std::optional<CoreSession>& session = router.core_session) {
+    peers.push_back({"core_network", session->core.address, session->router.address, session->router.ipv6_address,
+                     bgp.core_as, nullptr, /*is_core=*/true});
   }
   return peers;
 }
@@ -44,8 +52,23 @@ std::vector<std::string> list_accepted_prefixes(const GroupPlan& plan, const Hos
   return prefixes;
 }
 
+// The first entries of the core's export map. The core should send each packet to the zone that serves it.
+std::string format_core_export_entries(const BgpPlan& bgp, const RouterPlan& router, const std::string& map_name,
+                                       const AddressFamily& family) {
+  std::string text =
+      fmt::format("route-map {} deny 1\n match {} address prefix-list default\nexit\n", map_name, family.frr_keyword);
+  for (size_t index = 0; index < bgp.routers.size(); ++index) {
+    const RouterPlan& peer = bgp.routers[index];
+    if (peer.zone == router.zone) continue;
+    text += fmt::format("route-map {} permit {}\n match peer {}\n set as-path prepend {}\n on-match next\nexit\n",
+                        map_name, index + 2, peer.get_session_addresses(router).address.to_string(), bgp.router_as);
+  }
+  return text;
+}
+
 // Defines the route maps NAME-inDIGIT and NAME-outDIGIT. Neither changes the MED.
-std::string format_route_maps(const GroupPlan& plan, const FrrPeer& peer, const AddressFamily& family) {
+std::string format_route_maps(const GroupPlan& plan, const BgpPlan& bgp, const RouterPlan& router, const FrrPeer& peer,
+                              const AddressFamily& family) {
   std::string text;
   std::string import_lines;
   std::string export_lines;
@@ -55,17 +78,21 @@ std::string format_route_maps(const GroupPlan& plan, const FrrPeer& peer, const 
     if (text.empty()) text = fmt::format("{} prefix-list {}-routes deny any\n", family.frr_keyword, peer.name);
     import_lines = fmt::format(" match {} address prefix-list {}-routes\n", family.frr_keyword, peer.name);
     export_lines = fmt::format(" match {} address prefix-list default\n", family.frr_keyword);
+  } else if (peer.is_core) {
+    text = format_core_export_entries(bgp, router, fmt::format("{}-out{}", peer.name, family.digit), family);
+    import_lines = fmt::format(" match {} address prefix-list default\n", family.frr_keyword);
   }
   if (!family.is_ipv4) import_lines += " set ipv6 next-hop prefer-global\n";
   if (!family.is_ipv4 && peer.local_ipv6_address)
     export_lines += fmt::format(" set ipv6 next-hop global {}\n", peer.local_ipv6_address->to_string());
-  return text + fmt::format("route-map {0}-in{1} permit 1\n{2}exit\nroute-map {0}-out{1} permit 1\n{3}exit\n",
-                            peer.name, family.digit, import_lines, export_lines);
+  return text + fmt::format("route-map {0}-in{1} permit 1\n{2}exit\nroute-map {0}-out{1} permit {4}\n{3}exit\n",
+                            peer.name, family.digit, import_lines, export_lines,
+                            peer.is_core ? bgp.routers.size() + 2 : 1);
 }
 
 std::string format_neighbor(const BgpPlan& bgp, const FrrPeer& peer) {
-  std::vector<std::string> settings{fmt::format("remote-as {}", peer.host != nullptr ? bgp.host_as : bgp.router_as),
-                                    "description " + peer.name, "update-source " + peer.local_address.to_string(),
+  std::vector<std::string> settings{fmt::format("remote-as {}", peer.as_number), "description " + peer.name,
+                                    "update-source " + peer.local_address.to_string(),
                                     fmt::format("timers {} {}", bgp.hold_time_s / 3, bgp.hold_time_s),
                                     "timers connect 2"};
   if (bgp.bfd_interval_ms > 0) settings.insert(settings.end(), {"bfd", "bfd profile stackbond"});
@@ -107,6 +134,7 @@ exit
 }  // namespace
 
 std::string format_router_frr_config(const GroupPlan& plan, const BgpPlan& bgp, size_t router_index) {
+  const RouterPlan& router = bgp.routers[router_index];
   const std::vector<FrrPeer> peers = list_frr_peers(plan, bgp, router_index);
   std::string policies = format_fallback_routes(bgp, router_index);
   std::string sessions;
@@ -119,14 +147,17 @@ std::string format_router_frr_config(const GroupPlan& plan, const BgpPlan& bgp, 
         "{0} prefix-list default permit {1}\nroute-map default{2} permit 1\n match {0} address prefix-list "
         "default\nexit\n",
         family.frr_keyword, family.default_prefix, family.digit);
-    sessions += fmt::format(R"( address-family {0} unicast
-  ! The router's own default route, which the hosts and the other routers get.
-  redistribute kernel route-map default{1}
-  redistribute static route-map default{1}
+    sessions += fmt::format(" address-family {} unicast\n", family.name);
+    // FRR 8.4 cannot tie a static route to BFD, so a router with a core session has the core's default route.
+    if (!router.core_session) {
+      sessions += fmt::format(R"(  ! The router's own default route, which the hosts and the other routers get.
+  redistribute kernel route-map default{0}
+  redistribute static route-map default{0}
 )",
-                            family.name, family.digit);
+                              family.digit);
+    }
     for (const FrrPeer& peer : peers) {
-      policies += format_route_maps(plan, peer, family);
+      policies += format_route_maps(plan, bgp, router, peer, family);
       sessions += fmt::format(R"(  neighbor {0} route-map {1}-in{2} in
   neighbor {0} route-map {1}-out{2} out
   neighbor {0} next-hop-self
@@ -149,8 +180,7 @@ router bgp {}
  bgp graceful-restart-disable
 {}exit
 )",
-                     format_bfd_profile(bgp), policies, bgp.router_as, bgp.routers[router_index].address.to_string(),
-                     sessions);
+                     format_bfd_profile(bgp), policies, bgp.router_as, router.address.to_string(), sessions);
 }
 
 }  // namespace stackbond

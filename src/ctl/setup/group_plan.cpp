@@ -91,12 +91,17 @@ IpAddress read_bgp_address(const ConfigValue& value, const GroupPlan& plan) {
   return read_private_address(value, plan);
 }
 
-IpAddress read_ipv6_next_hop(const ConfigValue& value, const GroupPlan& plan) {
+IpAddress read_global_ipv6_address(const ConfigValue& value) {
   const uint64_t first_byte = value.to_ip_address().bytes[0];
   const bool is_global = first_byte >> 5 == 0x20 >> 5;
   const bool is_unique_local = first_byte >> 1 == 0xfc >> 1;
   if (!is_global && !is_unique_local)
     value.throw_error("expected an IPv6 address in 2000::/3 or fc00::/7, got " + value.to_string());
+  return value.to_ip_address();
+}
+
+IpAddress read_ipv6_next_hop(const ConfigValue& value, const GroupPlan& plan) {
+  read_global_ipv6_address(value);
   return read_private_address(value, plan);
 }
 
@@ -164,6 +169,38 @@ std::string read_password(const ConfigValue& value) {
   return password;
 }
 
+// Those of the core's link need not be private.
+RouterAddresses read_core_link_end(const ConfigValue& table, const std::string& key_prefix, size_t router_index,
+                                   size_t router_count) {
+  const auto read_address = [&](const ConfigValue& list, bool is_ipv4) {
+    const ConfigValue value = list_router_values(list, router_count)[router_index];
+    const IpAddress address = is_ipv4 ? read_host_address(value) : read_global_ipv6_address(value);
+    if (address.is_ipv4() != is_ipv4) value.throw_error("expected an IPv4 address, got " + address.to_string());
+    return address;
+  };
+  RouterAddresses end{read_address(table.get(key_prefix + "address"), /*is_ipv4=*/true)};
+  if (const auto list = table.find(key_prefix + "ipv6_address"))
+    end.ipv6_address = read_address(*list, /*is_ipv4=*/false);
+  return end;
+}
+
+void read_core_sessions(const ConfigValue& table, BgpPlan& bgp) {
+  if (!table.find("core_address") && !table.find("router_uplink_address") && !table.find("core_as")) return;
+  bgp.core_as = table.get("core_as").to_integer<uint32_t>(1);
+  if (bgp.core_as == bgp.router_as || bgp.core_as == bgp.host_as)
+    table.get("core_as").throw_error("expected another number than router_as and host_as");
+  for (size_t index = 0; index < bgp.routers.size(); ++index) {
+    const CoreSession session{read_core_link_end(table, "router_uplink_", index, bgp.routers.size()),
+                              read_core_link_end(table, "core_", index, bgp.routers.size())};
+    if (session.router.address == session.core.address)
+      table.get("core_address").throw_error(session.core.address.to_string() + " is router_uplink_address too");
+    const bool has_ipv6 = bgp.routers[index].ipv6_address || session.router.ipv6_address || session.core.ipv6_address;
+    if (has_ipv6 && !(session.router.ipv6_address && session.core.ipv6_address))
+      table.get("core_address").throw_error("IPv6 needs both core_ipv6_address and router_uplink_ipv6_address");
+    bgp.routers[index].core_session = session;
+  }
+}
+
 BgpPlan read_bgp(const ConfigValue& table, const GroupPlan& plan) {
   BgpPlan bgp{read_routers(table, plan), table.get("router_as").to_integer<uint32_t>(1),
               table.get("host_as").to_integer<uint32_t>(1)};
@@ -173,6 +210,7 @@ BgpPlan read_bgp(const ConfigValue& table, const GroupPlan& plan) {
     bgp.bfd_interval_ms = value->to_integer() == 0 ? 0 : value->to_integer<uint32_t>(10, 10'000);
   if (const auto value = table.find("hold_time_s")) bgp.hold_time_s = value->to_integer<uint32_t>(3, 240);
   if (const auto value = table.find("password")) bgp.password = read_password(*value);
+  read_core_sessions(table, bgp);
   return bgp;
 }
 

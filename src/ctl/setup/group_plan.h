@@ -48,6 +48,12 @@ struct RouterAddresses {
   std::optional<IpAddress> ipv6_address;
 };
 
+// Both ends of a router's BGP session with the provider's core, which are on one Ethernet network.
+struct CoreSession {
+  RouterAddresses router;
+  RouterAddresses core;
+};
+
 // The inherited addresses are those on the private network of its hosts. The first is also its BGP identifier.
 struct RouterPlan : RouterAddresses {
   // Returns its end of the session with `peer`.
@@ -59,6 +65,8 @@ struct RouterPlan : RouterAddresses {
   std::string zone;
   // On the network that joins the routers of different zones.
   std::optional<RouterAddresses> backbone;
+  // Without it, the router passes on the default route that its kernel has.
+  std::optional<CoreSession> core_session;
 };
 
 struct BgpPlan {
@@ -67,6 +75,8 @@ struct BgpPlan {
   std::vector<RouterPlan> routers;
   uint32_t router_as = 0;
   uint32_t host_as = 0;
+  // 0 unless the routers have a core_session.
+  uint32_t core_as = 0;
   // 0: the routers run no BFD.
   uint32_t bfd_interval_ms = 50;
   uint32_t hold_time_s = 9;
