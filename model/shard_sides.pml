@@ -1,10 +1,11 @@
 /* Which side of a partition serves a shard, with the rules of src/gateway/shard/shard_lease.h, src/group/failure_detector.h
  * and src/group/side_arbiter.h. shard_lease.pml checks the safety. Each side has a gateway. At any tick of 250 ms the
  * servers may split or reunite, and each side may lose or regain its power and the ledger. Both can have the ledger.
+ * One side may be *idle*: it is drained or lacks the core, so it could carry no traffic.
  * While nothing else is wrong, the fifth server may leave or join.
  *
- * 1. From 3 s after the latest change, the shard is served if a side has the ledger and over a third of the servers.
- *    Nobody is evicted any more, and the shard stays where it is.
+ * 1. From 3 s after the latest change, the shard is served if a side that is not idle has the ledger and over a third of
+ *    the servers. Nobody is evicted any more, and the shard stays where it is.
  * 2. A holder that reaches two thirds of the servers has a lease, unless it has given up its witnesses while it was
  *    outside the serving side. */
 
@@ -19,6 +20,8 @@
 byte servers[2] = 31;
 bool has_power[2] = true;
 bool has_ledger[2] = true;
+/* It is 2 if no side is idle. */
+byte idle_side = 2;
 byte age = LIMIT;
 
 /* The ledger. */
@@ -43,11 +46,17 @@ bit side;
 #define is_on_serving_side (IS_OVER_A_THIRD(servers[side], registered) && IS_OVER_A_THIRD(servers[side], members))
 #define has_lease (has_power[holder] && \
                    (IS_TWO_THIRDS(servers[holder], witnesses) || (is_ledger_voter && has_ledger[holder])))
-#define is_qualified(index) (has_ledger[index] && IS_OVER_A_THIRD(servers[index], registered))
+#define is_idle(index) (idle_side == index && !is_connected)
+#define is_qualified(index) (!is_idle(index) && has_ledger[index] && IS_OVER_A_THIRD(servers[index], registered))
 
 #define is_larger_side (IS_OVER_HALF(servers[side], members) || \
                         (2 * COUNT(own_members) == COUNT(members) && (servers[side] & first_member)))
-#define eviction_delay (is_larger_side -> 1 : (IS_OVER_A_THIRD(servers[side], members) -> 2 : 4))
+#define eviction_delay (is_idle(side) -> 7 : (is_larger_side -> 1 : (IS_OVER_A_THIRD(servers[side], members) -> 2 : 4)))
+#ifdef WITHOUT_IDLE_SIDE_YIELDING
+#define is_yielding false
+#else
+#define is_yielding (is_idle(1 - side) && is_qualified(side))
+#endif
 
 inline change_faults() {
   if
@@ -67,13 +76,14 @@ inline change_faults() {
   :: is_connected -> has_ledger[1] = has_ledger[0]
   :: else -> if :: has_ledger[1] = has_power[1] :: has_ledger[1] = false fi
   fi;
+  if :: idle_side = 0 :: idle_side = 1 :: idle_side = 2 fi;
   age = 0
 }
 
 inline evict_servers() {
   if
   :: own_members != 0 && own_members != members ->
-     silence[side] = (silence[side] < 4 -> silence[side] + 1 : 4);
+     silence[side] = (silence[side] < 7 -> silence[side] + 1 : 7);
      if
      :: has_ledger[side] && silence[side] >= eviction_delay -> assert(age < LIMIT); members = own_members; silence[side] = 0
      :: else
@@ -90,7 +100,7 @@ inline register_servers() {
 #elif defined(WITHOUT_ANSWER)
      challenge[side]++;
 #else
-     challenge[side] = (has_ledger[1 - side] && (servers[1 - side] & members) -> 0 : challenge[side] + 1);
+     challenge[side] = (has_ledger[1 - side] && (servers[1 - side] & members) && !is_yielding -> 0 : challenge[side] + 1);
 #endif
      if
      :: 2 * COUNT(own_members) >= COUNT(members) || challenge[side] == 4 ->
@@ -128,7 +138,7 @@ inline run_gateway() {
   :: holder == side ->
      holder_silence[side] = 0;
      if :: has_ledger[side] -> select_voters() :: else fi
-  :: holder != side && has_power[side] && !is_connected && is_holder_missed ->
+  :: holder != side && has_power[side] && !is_connected && idle_side != side && is_holder_missed ->
      holder_silence[side] = (holder_silence[side] < 3 -> holder_silence[side] + 1 : 3);
      if
      :: holder_silence[side] == 3 && has_ledger[side] && (witnesses == 0 || IS_OVER_A_THIRD(servers[side], witnesses)) ->
@@ -157,7 +167,7 @@ end:
        if :: run_side(0); run_side(1) :: run_side(1); run_side(0) fi;
        if :: age < LIMIT -> age++ :: else fi;
        assert(age < LIMIT || !(is_qualified(0) || is_qualified(1)) ||
-              (has_lease && wait == 0 && (members & ~servers[holder]) == 0));
+              (has_lease && wait == 0 && !is_idle(holder) && (members & ~servers[holder]) == 0));
        assert(!has_power[holder] || was_outside || !IS_TWO_THIRDS(servers[holder], registered) || has_lease)
      }
   od

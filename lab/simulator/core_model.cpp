@@ -41,6 +41,18 @@ void CoreModel::set_faults(std::set<size_t> unannounced_indexes, std::vector<Dis
   unannounced_indexes_ = std::move(unannounced_indexes);
   disturbances_ = std::move(disturbances);
   fault_change_time_ = events_.get_time();
+  std::map<size_t, TimePoint> previous_times = std::exchange(uplink_failure_times_, {});
+  for (const Disturbance& disturbance : disturbances_) {
+    if (disturbance.kind != DisturbanceKind::uplink_failure) continue;
+    const size_t index = disturbance.host.index;
+    uplink_failure_times_[index] = previous_times.try_emplace(index, fault_change_time_).first->second;
+  }
+}
+
+// The routers need BFD to notice it, and the gateway reads its routes every 100 ms.
+bool CoreModel::has_lost_uplink(size_t gateway_index) const {
+  const auto entry = uplink_failure_times_.find(gateway_index);
+  return entry != uplink_failure_times_.end() && events_.get_time() >= entry->second + session_timeout_ + 100ms;
 }
 
 CoreDelivery CoreModel::route_packet(ByteView packet) {
@@ -63,6 +75,10 @@ void CoreModel::send_packet(size_t gateway_index, size_t router_index, const Cor
   if (draw_link_loss({gateway_index, router_index}, FaultDirection::outbound, packet.packet,
                      packet.bundle_id == BundleId{}))
     return;
+  if (packet.bundle_id == BundleId{} && uplink_failure_times_.contains(gateway_index))
+    return gateways_[gateway_index].send_core_packet(packet.packet, find_link_delay({gateway_index, router_index}));
+  // An earlier packet is a drop inside the core, which counts as having reached the router.
+  if (has_lost_uplink(gateway_index)) return;
   if (packet.bundle_id == BundleId{}) return static_cast<void>(forward_packet(router_index, packet.packet));
   CorePacket copy = packet;
   core_port_.write_packets({&copy, 1}, {});
@@ -77,7 +93,7 @@ bool CoreModel::is_connected(size_t gateway_index) const {
   const auto is_blackhole = [&](const Disturbance& disturbance) {
     return disturbance.kind == DisturbanceKind::core_blackhole && disturbance.host == get_gateway_host(gateway_index);
   };
-  if (std::ranges::any_of(disturbances_, is_blackhole)) return false;
+  if (std::ranges::any_of(disturbances_, is_blackhole) || uplink_failure_times_.contains(gateway_index)) return false;
   for (size_t index = 0; index < routers_.size(); ++index) {
     if (has_link({gateway_index, index})) return true;
   }
@@ -168,7 +184,9 @@ void CoreModel::update_session(size_t router_index, size_t gateway_index) {
   const bool has_session =
       gateway.is_running() && !unannounced_indexes_.contains(gateway_index) && has_link({gateway_index, router_index});
   const TimePoint now = events_.get_time();
-  if (has_session && !gateway.get_thread(0).is_paused()) {
+  if (uplink_failure_times_.contains(gateway_index)) {
+    session.routes.reset();
+  } else if (has_session && !gateway.get_thread(0).is_paused()) {
     session.last_update_time = now;
     if (session.routes != gateway.get_routes()) session.routes = gateway.get_routes();
   } else if (session.last_update_time <= now - (has_session ? watchdog_timeout : session_timeout_)) {

@@ -3,6 +3,7 @@
 // The core's routers, their BGP sessions with the gateways, and their links to them.
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "lab/simulator/simulation_plan.h"
@@ -39,6 +40,7 @@ class CoreModel final : public CoreUplink {
   [[nodiscard]] uint32_t get_router_count() const override { return static_cast<uint32_t>(routers_.size()); }
   [[nodiscard]] IpAddress get_link_address(size_t gateway_index, size_t router_index,
                                            RouteFamily family) const override;
+  [[nodiscard]] bool has_lost_uplink(size_t gateway_index) const override;
   void send_packet(size_t gateway_index, size_t router_index, const CorePacket& packet) override;
 
  private:
@@ -94,6 +96,8 @@ class CoreModel final : public CoreUplink {
   std::vector<Router> routers_;
   std::set<size_t> unannounced_indexes_;
   std::vector<Disturbance> disturbances_;
+  // By gateway index: when its uplink_failure began.
+  std::map<size_t, TimePoint> uplink_failure_times_;
   TimePoint fault_change_time_;
   std::vector<TimePoint> route_flap_drop_times_;
 };

@@ -116,6 +116,11 @@ class CorrelatedFaultGenerator {
     std::vector<FabricHost> peers;
     for (const FabricHost host : list_hosts(machines_))
       (layout_.find_zone(host) == zone ? hosts : peers).push_back(host);
+    if (draw_chance(0.25)) {
+      add_host_drains(hosts, {start_ - std::min(start_, random_.draw_duration(3s)), start_ + duration_}, plan_);
+    } else if (draw_chance(0.33)) {
+      add_uplink_failure(hosts, {start_, start_ + duration_}, plan_);
+    }
     separate_hosts(std::move(hosts), std::move(peers), /*spares_ledger=*/true);
   }
 
@@ -128,7 +133,30 @@ class CorrelatedFaultGenerator {
   std::vector<size_t> machines_;
 };
 
+// Gives the servers among `hosts` one fault of `server_kind`, and each gateway a disturbance.
+void add_host_faults(std::span<const FabricHost> hosts, Interval interval, FaultKind server_kind,
+                     DisturbanceKind gateway_kind, SimulationPlan& plan) {
+  Fault fault{.kind = server_kind, .start = interval.begin, .duration = interval.get_length()};
+  if (server_kind == FaultKind::server_partition) fault.peers = PartitionPeers::sites;
+  for (const FabricHost host : hosts) {
+    if (host.role == FabricHost::Role::server) {
+      fault.server_indexes.push_back(host.index);
+    } else {
+      plan.disturbances.push_back({gateway_kind, interval.begin, interval.get_length(), host});
+    }
+  }
+  plan.scenario.faults.push_back(fault);
+}
+
 }  // namespace
+
+void add_host_drains(std::span<const FabricHost> hosts, Interval interval, SimulationPlan& plan) {
+  add_host_faults(hosts, interval, FaultKind::server_drain, DisturbanceKind::gateway_drain, plan);
+}
+
+void add_uplink_failure(std::span<const FabricHost> hosts, Interval interval, SimulationPlan& plan) {
+  add_host_faults(hosts, interval, FaultKind::server_partition, DisturbanceKind::uplink_failure, plan);
+}
 
 void draw_zone_layout(RandomStream& random, ServerSettings& servers) {
   servers.shard_count = 4;

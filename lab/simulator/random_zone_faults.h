@@ -2,6 +2,7 @@
 
 // The parts of a random plan of the family `zones`.
 
+#include "lab/checker/check_context.h"
 #include "lab/simulator/simulation_plan.h"
 
 namespace stackbond::lab {
@@ -10,5 +11,9 @@ namespace stackbond::lab {
 void draw_zone_layout(RandomStream& random, ServerSettings& servers);
 // Adds a fault of several hosts, or of the links between them.
 void add_correlated_fault(RandomStream& random, Duration start, SimulationPlan& plan);
+
+// For the servers and gateways of `hosts`: an operator's drain, and the loss of the sites and of the core.
+void add_host_drains(std::span<const FabricHost> hosts, Interval interval, SimulationPlan& plan);
+void add_uplink_failure(std::span<const FabricHost> hosts, Interval interval, SimulationPlan& plan);
 
 }  // namespace stackbond::lab

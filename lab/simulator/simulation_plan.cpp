@@ -75,6 +75,7 @@ std::string describe_arguments(const Disturbance& disturbance) {
     case DisturbanceKind::router_failure:
       return describe_scope(disturbance.core_scope);
     case DisturbanceKind::core_link_failure:
+    case DisturbanceKind::uplink_failure:
     case DisturbanceKind::core_blackhole:
       return fmt::format("{} {}", host, describe_scope(disturbance.core_scope));
     case DisturbanceKind::replay:

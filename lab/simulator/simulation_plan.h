@@ -30,9 +30,10 @@ namespace stackbond::lab {
 // router_failure     The routers are off.
 // core_link_failure  The links between the gateway `host` and the routers are down, which ends their BGP sessions.
 // core_blackhole     Those links drop packets, and the sessions stay up.
+// uplink_failure     Beyond those links, the routers lack the core. They return probes, and withdraw the default route.
 STACKBOND_NAMED_ENUM(DisturbanceKind, process_kill, thread_pause, one_way_partition, fabric_degradation,
                      ledger_degradation, replay, gateway_drain, host_filter, flow_rehash, route_delay, router_failure,
-                     core_link_failure, core_blackhole);
+                     core_link_failure, core_blackhole, uplink_failure);
 
 // The routers of a disturbance in the core, and the packets of a core_blackhole.
 struct CoreScope {

@@ -116,6 +116,7 @@ class CoreUplink {
   [[nodiscard]] virtual uint32_t get_router_count() const = 0;
   [[nodiscard]] virtual IpAddress get_link_address(size_t gateway_index, size_t router_index,
                                                    RouteFamily family) const = 0;
+  [[nodiscard]] virtual bool has_lost_uplink(size_t gateway_index) const = 0;
   virtual void send_packet(size_t gateway_index, size_t router_index, const CorePacket& packet) = 0;
 };
 
@@ -136,6 +137,9 @@ class VirtualGateway final : public VirtualProcess, private CorePort {
   void destroy_components() override;
   void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override;
   [[nodiscard]] uint32_t get_router_count() const override { return uplink_.get_router_count(); }
+  [[nodiscard]] bool has_lost_uplink(uint32_t /*router_index*/) const override {
+    return uplink_.has_lost_uplink(get_host().index);
+  }
   [[nodiscard]] std::optional<IpAddress> find_link_address(uint32_t router_index, bool is_ipv4) const override {
     return uplink_.get_link_address(get_host().index, router_index, is_ipv4 ? RouteFamily::ipv4 : RouteFamily::ipv6);
   }

@@ -100,6 +100,9 @@ class CorePort {
   [[nodiscard]] virtual bool lacks_default_route(uint32_t /*router_index*/) const { return false; }
   // Returns whether this host has had an IPv4 default route from BIRD, and has none now.
   [[nodiscard]] virtual bool has_lost_default_route() const { return false; }
+  // Returns whether the router has withdrawn that route although its BGP session is up. It drops the subscribers'
+  // packets, so the probes that it returns prove nothing.
+  [[nodiscard]] virtual bool has_lost_uplink(uint32_t /*router_index*/) const { return false; }
   // Returns when an interface of this port last lacked its carrier, or distant_past.
   virtual TimePoint read_carrier_loss_time() { return distant_past; }
   // Returns the latest interval in which this host's announced routes were missing from its kernel.

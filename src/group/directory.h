@@ -72,6 +72,11 @@ class Directory {
   [[nodiscard]] size_t get_largest_loss_count() const { return largest_loss_count_; }
 
   [[nodiscard]] bool is_drained(ServerId server_id) const { return drained_ids_.contains(server_id); }
+  // Returns whether the server bids: it is registered, and neither forward-only nor drained by an operator.
+  [[nodiscard]] bool accepts_bundles(ServerId server_id) const {
+    const Member* member = find_member(server_id);
+    return member != nullptr && member->seed && !is_drained(server_id);
+  }
   [[nodiscard]] const Rebalance& get_rebalance() const { return rebalance_; }
   // Returns nothing until an operator has set one.
   [[nodiscard]] std::optional<OutagePolicy> get_outage_policy() const { return outage_policy_; }

@@ -196,9 +196,21 @@ bool FailureDetector::reaches_over_a_third_of_servers() const {
          std::ssize(server_sample_ids_);
 }
 
-// The first member of the sample breaks a tie. A side without a gateway could serve nobody.
+// A sample without any server that accepts bundles tells nothing about the sides.
+bool FailureDetector::can_side_serve() const {
+  if (!context_.reaches_gateway) return false;
+  bool has_candidate = false;
+  for (const ServerId id : server_sample_ids_) {
+    if (!directory_.accepts_bundles(id)) continue;
+    if (is_reached(id)) return true;
+    has_candidate = true;
+  }
+  return !has_candidate || directory_.accepts_bundles(context_.self_id);
+}
+
+// The first member of the sample breaks a tie.
 Duration FailureDetector::get_side_timeout() const {
-  if (!context_.reaches_gateway) return lone_eviction_timeout + smaller_side_delay;
+  if (!can_side_serve()) return lone_eviction_timeout + smaller_side_delay;
   const size_t count = count_reached_members();
   if (2 * count + (is_reached(sample_ids_.front()) ? 1 : 0) > sample_ids_.size()) return silence_timeout;
   return 3 * count > sample_ids_.size() ? silence_timeout + smaller_side_delay : smallest_side_timeout;

@@ -14,7 +14,7 @@ namespace stackbond {
 //
 // While a target is late, and while this server is evicted, it also *surveys* a sample of all members, which is the
 // same at every server. In a partition, the side with more of them evicts first, so that the sides do not evict each
-// other.
+// other. A side that could carry no traffic evicts last.
 class FailureDetector {
  public:
   static constexpr size_t monitor_count = 5;
@@ -37,6 +37,9 @@ class FailureDetector {
   [[nodiscard]] bool reaches_half_of_members() const { return 2 * count_reached_members() >= sample_ids_.size(); }
   // Requires that this server is evicted. It counts the evicted servers too.
   [[nodiscard]] bool reaches_over_a_third_of_servers() const;
+  // Returns whether this server's side could carry traffic: it has a gateway that reaches the core, and a server that
+  // accepts bundles. Requires a survey.
+  [[nodiscard]] bool can_side_serve() const;
 
  private:
   struct Target {

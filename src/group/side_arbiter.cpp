@@ -32,14 +32,15 @@ void SideArbiter::poll(bool is_healthy, bool reaches_every_shard) {
   if (is_committing_ || !is_healthy || !context_.has_quorum()) return;
   if (is_separated()) {
     if (has_open_challenge()) return;
-    const bool is_qualified = context_.reaches_gateway && failure_detector_.reaches_over_a_third_of_servers();
+    const bool is_qualified = failure_detector_.can_side_serve() && failure_detector_.reaches_over_a_third_of_servers();
     // A qualified side goes first.
     if (context_.now < change_time_ + challenge_interval / (is_qualified ? 2 : 1)) return;
     change_time_ = context_.now;
     commit_challenge(std::string(is_qualified ? qualified_challenge : "unqualified"));
   } else if (revision_ != 0 && membership_.is_established() && context_.reaches_gateway &&
              answered_revision_ != revision_ &&
-             (!is_challenger_qualified_ || reaches_every_shard || are_over_a_third_members())) {
+             (!is_challenger_qualified_ ||
+              (has_accepting_member() && (reaches_every_shard || are_over_a_third_members())))) {
     answered_revision_ = revision_;
     commit_challenge(std::nullopt);
   }
@@ -67,6 +68,11 @@ bool SideArbiter::are_over_a_third_members() const {
   const size_t registered_count = std::ranges::count_if(
       directory_.get_members(), [](const auto& entry) { return !entry.second.record.has_left(); });
   return 3 * directory_.get_active_ids().size() > registered_count;
+}
+
+bool SideArbiter::has_accepting_member() const {
+  return std::ranges::any_of(directory_.get_active_ids(),
+                             [this](ServerId id) { return directory_.accepts_bundles(id); });
 }
 
 void SideArbiter::commit_challenge(std::optional<std::string> value) {

@@ -8,8 +8,8 @@ namespace stackbond {
 //
 // An evicted server that does not reach the members writes a *challenge* to the ledger, which any working member
 // deletes. The server registers again only when it reaches the members, or when they have left a challenge unanswered.
-// Members that cannot serve leave that of a *qualified* side unanswered, which has a gateway and over a third of the
-// servers. They answer any other, because two sides that both cannot end a lease would only evict each other in turn.
+// Members that cannot serve leave that of a *qualified* side unanswered, which could carry traffic and has over a third
+// of the servers. They answer any other, because two sides that both cannot serve would only evict each other in turn.
 class SideArbiter {
  public:
   SideArbiter(ControlContext& context, const Directory& directory, const Membership& membership,
@@ -23,6 +23,7 @@ class SideArbiter {
   [[nodiscard]] bool is_separated() const;
   [[nodiscard]] bool has_open_challenge() const;
   [[nodiscard]] bool are_over_a_third_members() const;
+  [[nodiscard]] bool has_accepting_member() const;
   void commit_challenge(std::optional<std::string> value);
 
   ControlContext& context_;

@@ -113,6 +113,17 @@ management::RoutingStatus parse_bird_sessions(std::string_view protocols_reply, 
   return status;
 }
 
+management::RoutingStatus read_routing_status(const std::filesystem::path& socket_path) {
+  management::RoutingStatus status;
+  try {
+    // BIRD's service creates the directory and never removes it. A host without it has another routing daemon.
+    if (exists(socket_path.parent_path())) status = query_bird(socket_path);
+  } catch (const std::system_error& error) {
+    status.set_error(fmt::format("{}: {}", socket_path.string(), error.code().message()));
+  }
+  return status;
+}
+
 BirdMonitor::BirdMonitor(BirdOptions options) : options_(std::move(options)) {
   if (!options_.socket_path.empty())
     thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
@@ -127,13 +138,7 @@ void BirdMonitor::run(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "bird-monitor");
   std::condition_variable_any stopped;
   while (!stop_token.stop_requested()) {
-    management::RoutingStatus status;
-    try {
-      // BIRD's service creates the directory and never removes it. A host without it has another routing daemon.
-      if (exists(options_.socket_path.parent_path())) status = query_bird(options_.socket_path);
-    } catch (const std::system_error& error) {
-      status.set_error(fmt::format("{}: {}", options_.socket_path.string(), error.code().message()));
-    }
+    management::RoutingStatus status = read_routing_status(options_.socket_path);
     status.set_expected_bfd_interval_ms(options_.bfd_interval_ms);
     std::unique_lock lock(mutex_);
     status_ = std::move(status);

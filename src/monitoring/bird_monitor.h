@@ -22,7 +22,10 @@ BirdOptions read_bird_options(const ConfigValue& root);
 // Returns the sessions in BIRD's replies to `show protocols all` and `show bfd sessions`.
 management::RoutingStatus parse_bird_sessions(std::string_view protocols_reply, std::string_view bfd_reply);
 
-// Asks the host's BIRD for its BGP and BFD sessions periodically, on a thread of its own.
+// Asks the host's BIRD for its BGP and BFD sessions, which can take seconds. A failure is in the result.
+management::RoutingStatus read_routing_status(const std::filesystem::path& socket_path);
+
+// Does that periodically, on a thread of its own.
 class BirdMonitor {
  public:
   explicit BirdMonitor(BirdOptions options);

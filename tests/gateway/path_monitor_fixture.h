@@ -28,7 +28,9 @@ class PathFixture {
     }
     [[nodiscard]] bool lacks_default_route(uint32_t router_index) const override { return router_index == stale_index; }
     [[nodiscard]] bool has_lost_default_route() const override { return is_default_route_lost; }
+    [[nodiscard]] bool has_lost_uplink(uint32_t /*router_index*/) const override { return is_uplink_lost; }
 
+    bool is_uplink_lost = false;
     uint32_t router_count = 1;
     bool has_link_address = true;
     std::optional<uint32_t> stale_index;

@@ -194,6 +194,20 @@ TEST_F(PathMonitorTest, WritesPauseAndThenLeaveARouterWithoutADefaultRoute) {
   EXPECT_THAT(take_gaps(), testing::IsEmpty());
 }
 
+TEST_F(PathMonitorTest, NoWriteUsesARouterThatHasLostItsUplinkAndReturnsProbes) {
+  core.is_uplink_lost = true;
+  run_for(1s, nullptr, [this] { EXPECT_FALSE(path->is_usable()); });
+  EXPECT_TRUE(path->is_down() && path->has_failed());
+  core.is_uplink_lost = false;
+  const TimePoint repair_time = now;
+  run_for(200ms);
+  EXPECT_TRUE(path->is_usable() && !path->is_down());
+  run_for(1s);
+  const std::vector<ProbeGap> gaps = take_gaps();
+  ASSERT_THAT(gaps, testing::SizeIs(1));
+  EXPECT_TRUE(gaps[0].start_time < repair_time - 1200ms && gaps[0].end_time > repair_time - 2 * probe_interval);
+}
+
 TEST_F(PathMonitorTest, WritesUseARouterWithoutADefaultRouteIfNoOtherWorks) {
   core.stale_index = 1;
   drops_probe = [](uint32_t router_index, const PathProbe& /*probe*/) { return router_index == 0; };

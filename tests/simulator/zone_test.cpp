@@ -1,5 +1,6 @@
 // Failures of several hosts together, and partitions in which both sides reach the ledger.
 
+#include "lab/simulator/random_zone_faults.h"
 #include "tests/simulator/test_plan.h"
 
 namespace stackbond::lab {
@@ -83,6 +84,35 @@ TEST_P(BothSidesWithLedgerTest, OneSideIsEvictedOnceAndReturnsAfterwards) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Sizes, BothSidesWithLedgerTest, testing::Values(1, 2, 3));
+
+// The parameter is the zone, of two, that could carry no traffic when their link fails. One of them wins a tie.
+class ZoneWithoutServiceTest : public testing::TestWithParam<size_t> {
+ protected:
+  ZoneWithoutServiceTest() {
+    const HostLayout layout{6, 4, 2};
+    for (const FabricHost host : list_fabric_hosts(6, 4)) {
+      if (host.role <= FabricHost::Role::gateway && layout.find_zone(host) == GetParam()) hosts_.push_back(host);
+    }
+    separate_hosts(plan_, 4s, 8s, [this](FabricHost host) { return std::ranges::count(hosts_, host) > 0; });
+  }
+
+  SimulationPlan plan_ = make_zone_plan(2, 12, 11s);
+  std::vector<FabricHost> hosts_;
+};
+
+TEST_P(ZoneWithoutServiceTest, DrainedOneEvictsNobody) {
+  add_host_drains(hosts_, {1s, 12s}, plan_);
+  const Report report = run_and_expect_pass(plan_);
+  EXPECT_EQ(report["eviction_count"], 3);
+  EXPECT_LT(report["longest_stall_ms"], 1000);
+}
+
+TEST_P(ZoneWithoutServiceTest, OneWithoutItsUplinkYields) {
+  add_uplink_failure(hosts_, {4s, 12s}, plan_);
+  EXPECT_LT(run_and_expect_pass(plan_)["longest_stall_ms"], 3000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Zones, ZoneWithoutServiceTest, testing::Values(0, 1));
 
 // The ledger keeps its members, and the evicted side finds its challenge unanswered.
 TEST(SideArbiterTest, EvictedSideServesWhenTheOtherOneFails) {

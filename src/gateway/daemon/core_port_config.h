@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <variant>
 #include <vector>
@@ -41,6 +42,8 @@ struct CorePortConfig {
   uint32_t ring_size = 128 << 20;
   // See ledger::GatewayRecord::max_subscribers.
   uint32_t max_bundle_count = 0;
+  // See BirdOptions::socket_path.
+  std::filesystem::path bird_socket_path;
 };
 
 }  // namespace stackbond

@@ -13,6 +13,7 @@
 #include "gateway/daemon/core_link.h"
 #include "gateway/daemon/destination_table.h"
 #include "gateway/daemon/qdisc_monitor.h"
+#include "monitoring/bird_monitor.h"
 #include "net/bpf/ring_reader.h"
 #include "net/native_address.h"
 #include "net/netlink.h"
@@ -60,7 +61,8 @@ struct CorePortSet::State {
         qdiscs(thread_count),
         link(std::visit(
             [&](const auto& value) { return open_core_link(value, programs, thread_count, std::move(inherited)); },
-            config.link)) {}
+            config.link)),
+        bird_socket_path(config.bird_socket_path) {}
 
   // `change` edits a copy of policy_inputs.
   template <typename Function>
@@ -84,6 +86,20 @@ struct CorePortSet::State {
   void refresh_link() {
     link->refresh_state();
     qdiscs.set_devices(link->list_monitored_indexes());
+    lost_uplink_mask = link->has_lost_default_route() ? query_established_routers() : 0;
+  }
+
+  // Returns a bit for each router. BIRD ends a session before it removes that session's routes, so a session that is up
+  // after the default route has gone shows that the router has withdrawn it.
+  [[nodiscard]] uint32_t query_established_routers() const {
+    uint32_t mask = 0;
+    const management::RoutingStatus status = read_routing_status(bird_socket_path);
+    for (const management::BgpSession& session : status.sessions()) {
+      for (uint32_t index = 0; index < link->get_router_count(); ++index) {
+        if (session.is_established() && session.router_address() == link->get_router_name(index)) mask |= 1U << index;
+      }
+    }
+    return mask;
   }
 
   void refresh_state() {
@@ -113,6 +129,9 @@ struct CorePortSet::State {
   DestinationTable destinations;
   QdiscMonitor qdiscs;
   std::unique_ptr<CoreLink> link;
+  std::filesystem::path bird_socket_path;
+  // Bit N is CorePort::has_lost_uplink(N).
+  std::atomic<uint32_t> lost_uplink_mask = 0;
   InterfaceMonitor interface_monitor;
   std::vector<std::unique_ptr<Port>> ports;
   // Guards the next two members. Each port keeps a copy of the pointer until the version changes.
@@ -193,6 +212,9 @@ class CorePortSet::Port final : public CoreInterface {
   }
   [[nodiscard]] uint32_t get_router_count() const override { return state_.link->get_router_count(); }
   [[nodiscard]] bool has_lost_default_route() const override { return state_.link->has_lost_default_route(); }
+  [[nodiscard]] bool has_lost_uplink(uint32_t router_index) const override {
+    return (state_.lost_uplink_mask >> router_index & 1) != 0;
+  }
   [[nodiscard]] bool lacks_default_route(uint32_t router_index) const override {
     return state_.link->lacks_default_route(router_index);
   }

@@ -122,6 +122,7 @@ GatewayConfig read_gateway_config(const ConfigFile& file) {
   config.options.group_prefixes = list_group_prefixes(config.core_port);
   if (const auto value = root.find("announce_device")) config.announce_device = read_interface_name(*value);
   config.bird = read_bird_options(root);
+  config.core_port.bird_socket_path = config.bird.socket_path;
   config.monitoring = read_monitoring_config(root);
   config.file = file;
   file.reject_unknown_keys();

@@ -100,6 +100,7 @@ void PathMonitor::handle_forwarded_probe(const ForeignProbe& probe) {
 void PathMonitor::record_return(ShardId shard_id, const ProbeLabel& label, bool is_forwarded) {
   if (get_path_number(label) >= paths_.size()) return;
   RouterPath& path = paths_[get_path_number(label)];
+  if (path.has_lost_uplink()) return;
   if (label.kind == ProbeKind::confirmation) {
     if (unchecked_returns_.size() < max_unchecked_return_count)
       unchecked_returns_.emplace_back(label, core_port_.request_drop_check());

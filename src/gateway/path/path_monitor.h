@@ -57,6 +57,8 @@ class PathMonitor {
   [[nodiscard]] bool depends_on_forwarder() const { return depends_on_forwarder_; }
   // Like is_down(), but a router with the state `stale` counts as working.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
+  // Returns whether a router has said that it cannot reach the core, and no other has a default route.
+  [[nodiscard]] bool has_lost_uplink() const { return std::ranges::any_of(paths_, &RouterPath::has_lost_uplink); }
   // Return when an IPv4 probe to an announced address last returned, or was forwarded. The second ignores a `stale`
   // router.
   [[nodiscard]] TimePoint get_any_router_return_time() const { return any_router_return_time_; }

@@ -46,7 +46,10 @@ class RouterPath {
   }
   [[nodiscard]] bool has_silent_flows() const { return sweep_.has_silent_flows(); }
   [[nodiscard]] bool has_had_silent_flows(uint64_t age) const { return (silent_flow_rounds_ >> age & 1) != 0; }
-  [[nodiscard]] bool lacks_default_route() const { return core_port_.lacks_default_route(label_.router_index); }
+  [[nodiscard]] bool has_lost_uplink() const { return core_port_.has_lost_uplink(label_.router_index); }
+  [[nodiscard]] bool lacks_default_route() const {
+    return core_port_.lacks_default_route(label_.router_index) || has_lost_uplink();
+  }
   // A router without a BGP session has no packets for this host if it is not installed, or has been off for a while.
   [[nodiscard]] bool may_carry_packets() const {
     return (has_ever_returned_ && off_round_count_ < max_off_round_count) || !lacks_default_route();

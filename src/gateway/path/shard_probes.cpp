@@ -173,7 +173,9 @@ void ShardProbes::find_gaps(uint64_t loss_age) {
       break;
     }
   }
-  if (std::ranges::any_of(paths_, &RouterPath::has_silent_flows) && covered_time_ != distant_past && !has_open_gap())
+  // Both faults show only some time after they have begun.
+  const auto has_hidden_loss = [](const RouterPath& path) { return path.has_silent_flows() || path.has_lost_uplink(); };
+  if (std::ranges::any_of(paths_, has_hidden_loss) && covered_time_ != distant_past && !has_open_gap())
     loss_start_time_ = std::max(rounds_.get_send_time(0) - FlowSweep::max_detection_time, start_time_);
 }
 

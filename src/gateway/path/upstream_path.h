@@ -26,7 +26,9 @@ class UpstreamPath {
     return confirmers_[number % 2].get_verdict(number / 2);
   }
   // Returns whether packets should be written, and with which WriteOptions::path_index.
-  [[nodiscard]] bool is_usable() const { return confirmers_[true].is_returning() && !is_leaving_router_; }
+  [[nodiscard]] bool is_usable() const {
+    return confirmers_[true].is_returning() && !is_leaving_router_ && !get_path(/*is_ipv4=*/true).has_lost_uplink();
+  }
   [[nodiscard]] uint32_t get_path_index() const { return writer_.get_path_index(label_); }
   // Returns a label with the router and the tunnel of that index.
   [[nodiscard]] const ProbeLabel& get_label() const { return label_; }

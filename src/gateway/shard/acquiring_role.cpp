@@ -157,7 +157,11 @@ TimePoint AcquiringRole::poll() {
   for (const ledger::ShardLease& lease : shard_.record.get_record().earlier_leases()) {
     if (predecessor_ || lease.holder_id() != to_underlying(previous_holder_id_) || is_removed(lease.holder_id()))
       continue;
-    shard_.context.forwarder.get_write_bounds(shard_.id).set_report_deadline(find_last_grant_time(lease) +
+    // The ledger may have renewed the lease of a holder that the sites' servers lost long before.
+    const TimePoint stall_start_time =
+        std::min(find_last_grant_time(lease),
+                 std::max(holder_silence_time_, now + timing::progress_timeout - position_report_timeout));
+    shard_.context.forwarder.get_write_bounds(shard_.id).set_report_deadline(stall_start_time +
                                                                              position_report_timeout);
   }
   if (restored_holder_address_) {

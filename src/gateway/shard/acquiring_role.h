@@ -72,6 +72,8 @@ class AcquiringRole {
   [[nodiscard]] TimePoint find_settling_time() const;
 
   ShardState& shard_;
+  // Of the replaced holder.
+  TimePoint holder_silence_time_ = shard_.holder_silence_time;
   std::unique_ptr<HolderLink> predecessor_;
   GatewayId previous_holder_id_;
   Incarnation previous_tenure_;

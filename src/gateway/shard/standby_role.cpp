@@ -54,6 +54,8 @@ void StandbyRole::probe_ledger() {
 TimePoint StandbyRole::get_takeover_time() const {
   const ShardContext& context = shard_.context;
   if (!shard_.record.get_record().is_takeover_allowed() || !context.store.has_quorum()) return no_deadline;
+  // A holder that is silent here may be serving on the other side of a partition.
+  if (context.path.has_lost_uplink()) return no_deadline;
   TimePoint silence_start = shard_.holder_silence_time;
   if (silence_start != no_deadline) {
     // The servers report a silence late by this time, which a standby needs to go first.
