@@ -9,8 +9,8 @@ the state on which each commit is conditional. `If-Match` and `Idempotency-Key` 
   again, a `DELETE` of a removed name stored nothing, and profiles had no such list. The 8 remain for a restore, which keeps the running processes' records but only its backup's
   other keys. The 400 days of the audit log were rejected: a nightly `PUT` of 400,000 unchanged subscribers would leave 160 million keys.
 - **An enrolment token's secret** derives from the API token, the key and the stored expiry time. A repeat can thus return it although only its hash is stored, and no later request yields it again.
-- **Tokens have 256 random bits,** so SHA-256 suffices. They are group keys with tombstones, so a restore from an older backup keeps a revocation. A query checks the local copy and
-  works without the ledger. A change reads the ledger.
+- **Tokens have 256 random bits,** so SHA-256 suffices. They are group keys with tombstones, so a restore from an older backup keeps a revocation. Every request reads its token
+  [from the ledger](bugs/api/revoked_token_is_accepted.md).
 - **One batch at a time.** Concurrent additions would otherwise compete for the next identifier and address.
 - **The event feed is ordered by revision,** because the hosts' clocks could hide a record behind a client's position.
 

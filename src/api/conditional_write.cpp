@@ -26,36 +26,50 @@ std::string compute_entity_tag(const Json& settings) {
   return fmt::format("\"{:016x}\"", boost::endian::load_big_u64(hash.data()));
 }
 
-ConditionalWrite::ConditionalWrite(const ApiCall& call, std::string_view kind) : call_(call), kind_(kind) {
-  validate_name(kind, call.argument);
-  const std::string key = call.request.get_header("idempotency-key");
+ConditionalWrite::ConditionalWrite(const ApiRequest& request, const Caller& caller, const RevisionLog& revisions,
+                                   std::string_view kind, std::string name)
+    : request_(request),
+      revisions_(revisions),
+      kind_(kind),
+      name_(std::move(name)),
+      origin_{caller.get_actor(request), {}, {{make_api_token_key(caller.token_name), caller.token_revision}}} {
+  validate_name(kind, name_);
+  const std::string key = request.get_header("idempotency-key");
   if (key.size() > max_idempotency_key_size)
     throw std::invalid_argument(fmt::format("the Idempotency-Key exceeds {} characters", max_idempotency_key_size));
   if (key.empty()) return;
-  const Key key_hash = hash_parts(fmt::format("{} {} {}", call.caller.token_name, kind, call.argument), key);
-  const Key content_hash = hash_parts(call.request.method + call.request.path, call.request.body);
-  identity_.emplace().set_key_hash(boost::endian::load_big_u64(key_hash.data()));
-  identity_->set_content_hash(boost::endian::load_big_u32(content_hash.data()));
+  ledger::ApiRequest& identity = origin_.identity.emplace();
+  identity.set_key_hash(boost::endian::load_big_u64(hash_parts(fmt::format("{} {}", kind, name_), key).data()));
+  identity.set_token_key_hash(boost::endian::load_big_u64(hash_parts(caller.token_name, key).data()));
+  identity.set_content_hash(
+      boost::endian::load_big_u32(hash_parts(request.method + request.path, request.body).data()));
 }
 
 void ConditionalWrite::throw_refusal() const {
   if (refusal_) throw ApiError(*refusal_);
 }
 
-bool ConditionalWrite::check_conditions(const ResourceState& state, std::optional<uint32_t> earlier_content_hash) {
+bool ConditionalWrite::check_conditions(const ResourceState& state, const RequestState& request_state) {
   const auto& [entity_tag, is_removed] = state;
   refusal_.reset();
-  is_repeat_ = earlier_content_hash.has_value();
+  is_repeat_ = request_state.earlier_content_hash.has_value();
   has_found_resource_ = entity_tag.has_value();
-  const std::string expected_tags = call_.request.get_header("if-match");
-  const std::string excluded_tags = call_.request.get_header("if-none-match");
-  if (is_repeat_) {
-    if (earlier_content_hash != identity_->content_hash())
+  const std::string expected_tags = request_.get_header("if-match");
+  const std::string excluded_tags = request_.get_header("if-none-match");
+  const TimePoint window_end = request_.arrival_time + concurrency_window;
+  if (request_state.is_token_revoked) {
+    refusal_.emplace(401, "the token is unknown or revoked");
+  } else if (is_repeat_) {
+    if (request_state.earlier_content_hash != origin_.identity->content_hash())
       refusal_.emplace(422, "another request has had this Idempotency-Key");
-  } else if (is_removed && call_.request.method == "DELETE") {
+  } else if (request_.is_abandoned()) {
+    refusal_.emplace(503, "the client has closed the connection, so the change is not applied");
+  } else if (read_clock() > window_end && request_state.fence_revision > revisions_.find_revision(window_end)) {
+    refusal_.emplace(503, fmt::format("the request was delayed, and another one may have changed the {} since", kind_));
+  } else if (is_removed && request_.method == "DELETE") {
     return true;
-  } else if (!entity_tag && call_.request.method != "PUT") {
-    refusal_.emplace(404, fmt::format("no {} is named {}", kind_, call_.argument));
+  } else if (!entity_tag && request_.method != "PUT") {
+    refusal_.emplace(404, fmt::format("no {} is named {}", kind_, name_));
   } else if (!expected_tags.empty() && !matches_entity_tag(expected_tags, entity_tag)) {
     refusal_.emplace(412, fmt::format("the {} has changed since the ETag in If-Match; read it again", kind_));
   } else if (!excluded_tags.empty() && matches_entity_tag(excluded_tags, entity_tag)) {

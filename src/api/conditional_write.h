@@ -17,18 +17,25 @@ struct ResourceState {
   bool is_removed = false;
 };
 
-// The headers Idempotency-Key, If-Match and If-None-Match of a request that changes one subscriber or profile.
+// Decides for each attempt whether a request may change its resource. It covers the headers Idempotency-Key, If-Match
+// and If-None-Match, a revoked token, and a client that may have given up. Every route that changes the ledger uses it.
 class ConditionalWrite {
  public:
-  // `kind` is "subscriber" or "profile", and the call's argument is its name.
-  ConditionalWrite(const ApiCall& call, std::string_view kind);
+  // A client's end of the connection can be lost in a partition. So a change that follows a request's arrival by more
+  // than this is taken for the later one. An earlier one may also precede the request, which must then apply.
+  static constexpr Duration concurrency_window = 1s;
+
+  // `kind` is "subscriber" or "profile".
+  ConditionalWrite(const ApiRequest& request, const Caller& caller, const RevisionLog& revisions, std::string_view kind,
+                   std::string name);
+  ConditionalWrite(const ApiCall& call, std::string_view kind)
+      : ConditionalWrite(call.request, call.caller, call.backend.revisions, kind, call.argument) {}
 
   // `describe_state` gets the state of each attempt.
   template <typename State>
   RemoteRequest<State> make_remote_request(std::function<ResourceState(const State&)> describe_state) {
-    return {call_.get_actor(), identity_,
-            [this, describe_state](const State& state, std::optional<uint32_t> earlier_content_hash) {
-              return check_conditions(describe_state(state), earlier_content_hash);
+    return {origin_, [this, describe_state](const State& state, const RequestState& request_state) {
+              return check_conditions(describe_state(state), request_state);
             }};
   }
 
@@ -38,12 +45,17 @@ class ConditionalWrite {
   // Throws ApiError if a condition has failed.
   void throw_refusal() const;
 
- private:
-  bool check_conditions(const ResourceState& state, std::optional<uint32_t> earlier_content_hash);
+  // A test may replace it.
+  std::function<TimePoint()> read_clock = read_monotonic_clock;
 
-  const ApiCall& call_;
+ private:
+  bool check_conditions(const ResourceState& state, const RequestState& request_state);
+
+  const ApiRequest& request_;
+  const RevisionLog& revisions_;
   std::string_view kind_;
-  std::optional<ledger::ApiRequest> identity_;
+  std::string name_;
+  RequestOrigin origin_;
   bool is_repeat_ = false;
   bool has_found_resource_ = false;
   std::optional<ApiError> refusal_;

@@ -12,9 +12,9 @@ class ContextPool {
  public:
   using Lease = std::unique_ptr<Context, std::function<void(Context*)>>;
 
-  // A request waits up to `wait_timeout` for one of `max_count` copies of `context`.
-  ContextPool(const Context& context, int max_count, Duration wait_timeout)
-      : create_context_(context.create_copy), free_count_(max_count), wait_timeout_(wait_timeout) {}
+  // A request waits up to `wait_timeout` for one of `max_count` contexts.
+  ContextPool(std::function<std::unique_ptr<Context>()> create_context, int max_count, Duration wait_timeout)
+      : create_context_(std::move(create_context)), free_count_(max_count), wait_timeout_(wait_timeout) {}
 
   // The audit log names `actor` for its changes. Throws ApiError if none becomes free.
   Lease acquire_context(const std::string& actor);

@@ -11,19 +11,6 @@
 namespace stackbond::ctl {
 namespace {
 
-// A query uses the copy, and so works while the ledger is down. A change sees even the latest revocation.
-std::optional<ApiRole> find_token_role(ApiBackend& backend, const ApiRequest& request, const std::string& token) {
-  const std::string name = get_api_token_name(token);
-  const LedgerMirror& mirror = backend.monitor.get_mirror();
-  const auto record = mirror.find_api_token(name);
-  const std::optional<ApiRole> role = record ? verify_api_token(token, *record) : std::nullopt;
-  if (role && request.is_query()) return role;
-  backend.require_ledger();
-  // Wrong tokens must not take the contexts that changes need.
-  ContextPool& contexts = role ? backend.contexts : backend.slow_contexts;
-  return verify_api_token(token, read_api_token(contexts.acquire_context("")->ledger, name));
-}
-
 Caller authenticate_request(ApiBackend& backend, const AccessPolicy& policy, const ApiRequest& request) {
   const std::string token = extract_token(request.get_header("authorization"));
   if (!token.empty() && token.size() == policy.password.size() &&
@@ -34,7 +21,9 @@ Caller authenticate_request(ApiBackend& backend, const AccessPolicy& policy, con
     if (!policy.is_confidential)
       throw ApiError(403,
                      "an API token needs TLS; start `stackbondctl web` with --tls-certificate, and replace this token");
-    if (const std::optional<ApiRole> role = find_token_role(backend, request, token)) return {*role, name, token};
+    backend.require_ledger();
+    const KeyValue entry = backend.tokens.read_token(name);
+    if (const std::optional<ApiRole> role = verify_api_token(token, entry)) return {*role, name, token, entry.revision};
     throw ApiError(401, "the token is unknown or revoked");
   }
   if (!policy.allows_anonymous || !request.is_query())

@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 #include <httplib.h>
+#include <netinet/tcp.h>
+#include <poll.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -60,6 +62,20 @@ ApiRequest convert_request(http::request<http::string_body> message, const IpAdd
   request.body = std::move(message.body());
   request.client_address = client_address;
   return request;
+}
+
+// It precedes the read by the length of a pause of this process.
+TimePoint read_arrival_time(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  const TimePoint now = read_monotonic_clock();
+  check_system_call(getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size), "getsockopt");
+  return now - std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
+bool has_peer_closed(int descriptor) {
+  pollfd request{.fd = descriptor, .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
 }
 
 // Returns nothing if the connection has failed or ended.
@@ -161,8 +177,11 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
   void run_handler() {
     stop_waiting();
     const bool keeps_alive = parser_->get().keep_alive();
-    auto handle_request = [self = shared_from_this(), keeps_alive,
-                           request = convert_request(parser_->release(), client_address_)]() mutable {
+    ApiRequest received = convert_request(parser_->release(), client_address_);
+    const int descriptor = stream_.socket().native_handle();
+    received.arrival_time = read_arrival_time(descriptor);
+    received.is_abandoned = [descriptor] { return has_peer_closed(descriptor); };
+    auto handle_request = [self = shared_from_this(), keeps_alive, request = std::move(received)]() mutable {
       ApiResponse response = call_handler(self->environment_.handle_request, request);
       const auto executor = self->stream_.get_executor();
       // The last reference to the session must end on the I/O thread.

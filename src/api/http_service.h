@@ -6,6 +6,7 @@
 #include <stdexcept>
 #include <string>
 
+#include "base/time.h"
 #include "monitoring/http_server.h"
 
 namespace stackbond::ctl {
@@ -23,6 +24,10 @@ struct ApiRequest {
   HttpHeaders headers;
   std::string body;
   IpAddress client_address;
+  // When the kernel received its last byte.
+  TimePoint arrival_time;
+  // Returns true once the client has closed or reset the connection. It is valid until the handler returns.
+  std::function<bool()> is_abandoned = [] { return false; };
 
   // Returns an empty text for a header that the request lacks.
   [[nodiscard]] std::string get_header(const std::string& name) const;

@@ -18,7 +18,6 @@ LedgerMirror::LedgerMirror(Context& context) : context_(context) {
     layout_.is_known = false;
   }
   context.store.start_watch(std::string(bundle_prefix), [this](const WatchUpdate& update) { apply_update(update); });
-  context.store.start_watch(std::string(api_token_prefix), std::bind_front(&LedgerMirror::apply_token_update, this));
   for (const std::string_view prefix : {group_prefix, pool_prefix, radius::instance_prefix}) {
     context.store.start_watch(std::string(prefix), [this](const WatchUpdate&) { has_layout_changed_ = true; });
   }
@@ -56,21 +55,6 @@ std::optional<Duration> LedgerMirror::get_age() const {
 bool LedgerMirror::has_records() const {
   const std::lock_guard lock(mutex_);
   return records_.has_value();
-}
-
-std::optional<ledger::ApiTokenRecord> LedgerMirror::find_api_token(const std::string& name) const {
-  const std::lock_guard lock(mutex_);
-  const auto entry = api_tokens_.find(name);
-  return entry != api_tokens_.end() ? std::optional(entry->second) : std::nullopt;
-}
-
-void LedgerMirror::apply_token_update(const WatchUpdate& update) {
-  const std::lock_guard lock(mutex_);
-  if (update.is_snapshot) api_tokens_.clear();
-  for (const KeyValue& entry : update.entries) {
-    const std::string name = entry.key.substr(api_token_prefix.size());
-    if (entry.revision == 0 || !api_tokens_[name].ParseFromString(entry.value)) api_tokens_.erase(name);
-  }
 }
 
 void LedgerMirror::apply_update(const WatchUpdate& update) {

@@ -3,7 +3,6 @@
 #include <mutex>
 
 #include "operations/group_observation.h"
-#include "provisioning/api_tokens.h"
 
 namespace stackbond::ctl {
 
@@ -19,8 +18,6 @@ class LedgerMirror {
   void follow_ledger();
 
   [[nodiscard]] GroupLayout get_layout() const;
-  // Returns nothing if no token has the name, as far as the copy shows.
-  [[nodiscard]] std::optional<ledger::ApiTokenRecord> find_api_token(const std::string& name) const;
   // Returns the age of the copy, or nothing while it is current.
   [[nodiscard]] std::optional<Duration> get_age() const;
   // Returns whether the first copy is complete.
@@ -33,7 +30,6 @@ class LedgerMirror {
   }
 
  private:
-  void apply_token_update(const WatchUpdate& update);
   void apply_update(const WatchUpdate& update);
 
   Context& context_;
@@ -41,7 +37,6 @@ class LedgerMirror {
   // Guards the members below. It is never held during a request to the ledger.
   mutable std::mutex mutex_;
   GroupLayout layout_;
-  ApiTokenTable api_tokens_;
   std::optional<Records> records_;
   TimePoint current_time_ = read_monotonic_clock();
 };

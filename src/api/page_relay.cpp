@@ -18,6 +18,8 @@ ApiResponse relay_request(const std::string& origin, const std::string& ca_file,
   if (!request.headers.contains("authorization"))
     return make_error_response(401, "expected an API token as the password");
   if (std::optional<ApiResponse> asset = find_requested_asset(request)) return *std::move(asset);
+  if (!request.is_query() && request.is_abandoned())
+    return make_error_response(503, "the client has closed the connection");
   httplib::Client client(origin);
   if (!ca_file.empty()) client.set_ca_cert_path(ca_file);
   client.set_url_encode(false);

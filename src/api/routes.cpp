@@ -9,16 +9,30 @@ namespace {
 constexpr int max_context_count = 12;
 constexpr int max_slow_context_count = 8;
 constexpr Duration context_wait_timeout = 5s;
+// Longer than an election in the ledger. Every thread may wait for it when an outage begins.
+constexpr Duration token_read_timeout = 3s;
 
 }  // namespace
 
 ApiBackend::ApiBackend(Context& context)
     : configuration(context),
       monitor(context),
-      contexts(context, max_context_count, context_wait_timeout),
-      slow_contexts(context, max_slow_context_count, 0s),
-      change_context(context.create_copy()),
-      audit_feed(context) {}
+      contexts([this] { return create_context(); }, max_context_count, context_wait_timeout),
+      slow_contexts([this] { return create_context(); }, max_slow_context_count, 0s),
+      change_context(create_context()),
+      token_context(create_context()),
+      token_client(token_context->store, token_read_timeout),
+      audit_feed(context) {
+  token_client.record_revision = token_context->ledger.record_revision;
+}
+
+std::unique_ptr<Context> ApiBackend::create_context() {
+  std::unique_ptr<Context> context = configuration.create_copy();
+  context->ledger.record_revision = [this](Revision revision) {
+    revisions.record_revision(revision, read_monotonic_clock());
+  };
+  return context;
+}
 
 void ApiBackend::follow_ledger() {
   monitor.follow_ledger();
@@ -29,18 +43,18 @@ void ApiBackend::require_ledger() const {
   if (monitor.get_mirror().get_age()) throw ApiError(503, "the ledger does not answer, so nothing has been changed");
 }
 
-std::string ApiCall::get_actor() const {
-  return fmt::format("token:{}@{}", caller.token_name, request.client_address.to_string());
+std::string Caller::get_actor(const ApiRequest& request) const {
+  return fmt::format("token:{}@{}", token_name, request.client_address.to_string());
 }
 
 ContextPool::Lease ApiCall::acquire_context() const {
   backend.require_ledger();
-  return backend.contexts.acquire_context(get_actor());
+  return backend.contexts.acquire_context(caller.get_actor(request));
 }
 
 ContextPool::Lease ApiCall::acquire_slow_context() const {
   backend.require_ledger();
-  return backend.slow_contexts.acquire_context(get_actor());
+  return backend.slow_contexts.acquire_context(caller.get_actor(request));
 }
 
 std::optional<std::string> ApiCall::find_parameter(const std::string& name) const {

@@ -7,6 +7,9 @@
 #include "api/context_pool.h"
 #include "api/group_monitor.h"
 #include "api/http_service.h"
+#include "api/revision_log.h"
+#include "api/token_reader.h"
+#include "provisioning/api_tokens.h"
 
 namespace stackbond::ctl {
 
@@ -17,15 +20,21 @@ struct ApiBackend {
   void follow_ledger();
   // Throws ApiError while the ledger does not answer, so that no thread waits for it.
   void require_ledger() const;
+  // Its ledger client adds to `revisions`.
+  std::unique_ptr<Context> create_context();
 
   // Only for what the configuration sets.
   const Context& configuration;
+  RevisionLog revisions;
   GroupMonitor monitor;
   ContextPool contexts;
   // For the requests that take seconds.
   ContextPool slow_contexts;
   std::unique_ptr<Context> change_context;
   ChangeQueue changes{change_context->ledger};
+  std::unique_ptr<Context> token_context;
+  LedgerClient token_client;
+  TokenReader tokens{token_client};
   AuditFeed audit_feed;
 };
 
@@ -34,6 +43,11 @@ struct Caller {
   // Both are empty without an API token.
   std::string token_name;
   std::string token;
+  // Of the token's record.
+  Revision token_revision = 0;
+
+  // Returns "token:NAME@ADDRESS", for the audit log.
+  [[nodiscard]] std::string get_actor(const ApiRequest& request) const;
 };
 
 // One authorized request.
@@ -44,8 +58,6 @@ struct ApiCall {
   // The part of the path that the route has in braces.
   std::string argument;
 
-  // Returns "token:NAME@ADDRESS", for the audit log.
-  [[nodiscard]] std::string get_actor() const;
   [[nodiscard]] ContextPool::Lease acquire_context() const;
   [[nodiscard]] ContextPool::Lease acquire_slow_context() const;
 

@@ -140,7 +140,8 @@ ApiResponse handle_enrolment_token(const ApiCall& call) {
       write.commit_change({.name = call.argument, .enrolment = derive_enrolment(read_wall_clock() + validity)});
   const ledger::Enrolment& enrolment = subscriber.record.enrolment();
   if (enrolment.secret_hash() != derive_enrolment(to_wall_time(enrolment.expiry_time())).secret_hash())
-    throw ApiError(409, "a later request has replaced the token of this Idempotency-Key");
+    throw ApiError(
+        409, "a later request has replaced the token of this Idempotency-Key, or another API token has created it");
   token.subscriber_id = subscriber.id;
   return make_json_response({{"name", call.argument},
                              {"token", token.to_string()},

@@ -2,17 +2,16 @@
 
 #include <algorithm>
 
-#include "crypto/keys.h"
-#include "crypto/primitives.h"
 #include "group/bid_book.h"
 #include "group/seed_bid.h"
 #include "ledger/keys.h"
 #include "ledger/stamp.h"
+#include "provisioning/change_fence.h"
 
 namespace stackbond {
 namespace {
 
-// Every drain writes a random value here, so that concurrent ones conflict.
+// Every drain writes it, so that concurrent ones conflict, also with those of release 0.4.0, which lack the fence.
 constexpr std::string_view drain_lock_key = "/stackbond/v1/provisioning/drain_lock";
 
 struct Share {
@@ -101,12 +100,12 @@ int64_t take_bundles(Share& source, const Share& destination, int64_t max_count,
   return taken_count;
 }
 
-void write_key(LedgerClient& client, const std::string& key, const std::optional<std::string>& value) {
-  for (KeyValue current = client.read_keys({key}).front();;) {
-    const TransactionResult result = client.commit_transactions({{{{key, current.revision}}, {{key, value}}}}).front();
-    if (result.is_applied) return;
-    current = result.current.front();
-    if (value == (current.revision == 0 ? std::nullopt : std::optional(current.value))) return;
+// `make_change` gets the entry of `key` in each attempt.
+void commit_maintenance_change(LedgerClient& client, const std::string& key,
+                               const std::function<Transaction(const KeyValue&)>& make_change) {
+  while (true) {
+    ChangeFence fence(client, maintenance_subject);
+    if (fence.commit_change(make_change(client.read_keys({key}).front()))) return;
   }
 }
 
@@ -118,24 +117,18 @@ Transaction make_stamped_deletion(const KeyValue& entry) {
 
 void set_drained(LedgerClient& client, const std::string& key, bool is_drained) {
   if (is_drained) return commit_drain(client, key, [] {});
-  // After a conflict, this deletion or a concurrent command has applied. A repeat could undo a later drain.
-  client.commit_transactions({make_stamped_deletion(client.read_keys({key}).front())});
+  commit_maintenance_change(client, key, make_stamped_deletion);
 }
 
 }  // namespace
 
 void commit_drain(LedgerClient& client, const std::string& drain_key, const std::function<void()>& check_capacity) {
-  const std::string token = encode_key(SystemRandom().generate_array<sizeof(Key)>());
-  while (true) {
-    const std::vector<KeyValue> entries = client.read_keys({std::string(drain_lock_key), drain_key});
+  commit_maintenance_change(client, std::string(drain_lock_key), [&](const KeyValue& lock) {
     check_capacity();
-    Transaction transaction = make_replacement(entries[0], token);
-    transaction.conditions.push_back({drain_key, entries[1].revision});
+    Transaction transaction = make_replacement(lock, "");
     transaction.writes.push_back({drain_key, std::string()});
-    const TransactionResult result = client.commit_transactions({transaction}).front();
-    if (result.is_applied || result.current[0].value == token || result.current[1].revision != entries[1].revision)
-      return;
-  }
+    return transaction;
+  });
 }
 
 std::set<std::string> list_drain_keys(LedgerClient& client) {
@@ -179,15 +172,15 @@ void set_gateway_drained(LedgerClient& client, GatewayId gateway_id, bool is_dra
 
 void remove_gateway(LedgerClient& client, GatewayId gateway_id) {
   set_gateway_drained(client, gateway_id, false);
-  for (KeyValue entry = client.read_keys({make_gateway_key(gateway_id)}).front(); entry.revision != 0;) {
-    const TransactionResult result = client.commit_transactions({make_stamped_deletion(entry)}).front();
-    if (result.is_applied) return;
-    entry = result.current.front();
-  }
+  commit_maintenance_change(client, make_gateway_key(gateway_id), [](const KeyValue& entry) {
+    return entry.revision != 0 ? make_stamped_deletion(entry) : Transaction();
+  });
 }
 
 void set_rebalance(LedgerClient& client, const std::optional<ledger::RebalanceRecord>& record) {
-  write_key(client, std::string(rebalance_key), record ? std::optional(record->SerializeAsString()) : std::nullopt);
+  commit_maintenance_change(client, std::string(rebalance_key), [&](const KeyValue& entry) {
+    return make_replacement(entry, record ? std::optional(record->SerializeAsString()) : std::nullopt);
+  });
 }
 
 }  // namespace stackbond

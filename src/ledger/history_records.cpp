@@ -7,6 +7,8 @@
 #include <algorithm>
 
 #include "base/address.h"
+#include "ledger/keys.h"
+#include "ledger/subscriber_record.h"
 
 namespace stackbond {
 namespace {
@@ -66,6 +68,10 @@ std::string format_wall_time(WallTime time) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::FromUnixMicros(to_stored_time(time)), absl::UTCTimeZone());
 }
 
+std::string format_ipv6_prefix(const ledger::BundleRecord& record) {
+  return record.ipv6_prefix() != 0 ? get_ipv6_prefix(record).to_string() : "";
+}
+
 std::vector<std::string> list_active_bindings(const ledger::BundleRecord& record) {
   std::vector<std::string> bindings(record.routed_prefixes().begin(), record.routed_prefixes().end());
   if (record.ipv4_address() != 0) bindings.push_back(IpAddress::from_ipv4(record.ipv4_address()).to_string());
@@ -89,8 +95,11 @@ std::vector<Transaction::Write> make_history_writes(BundleId id, const ledger::B
     event.set_is_start(is_start);
     const std::string suffix = make_key_suffix(stamp, is_start ? "start" : "end", id);
     const std::vector<std::string> other_bindings = list_active_bindings(is_start ? previous : current);
-    for (const std::string& binding : list_active_bindings(is_start ? current : previous)) {
+    const ledger::BundleRecord& holder = is_start ? current : previous;
+    for (const std::string& binding : list_active_bindings(holder)) {
       if (std::ranges::count(other_bindings, binding) > 0) continue;
+      event.clear_ipv6_prefix();
+      if (!is_routed_prefix(binding)) event.set_ipv6_prefix(format_ipv6_prefix(holder));
       writes.push_back({fmt::format("{}{}@{}", binding_history_prefix, binding, suffix), event.SerializeAsString()});
     }
   }

@@ -51,6 +51,8 @@ struct ChangeStamp {
   WallTime earliest_time{};
 };
 
+// Returns the value of BindingEvent.ipv6_prefix for the address of `record`.
+std::string format_ipv6_prefix(const ledger::BundleRecord& record);
 // Returns the address and the routed prefixes of `record` as text, without those in quarantine.
 std::vector<std::string> list_active_bindings(const ledger::BundleRecord& record);
 

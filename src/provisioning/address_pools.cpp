@@ -12,7 +12,7 @@
 #include "ledger/bundle_state.h"
 #include "ledger/keys.h"
 #include "provisioning/address_allocator.h"
-#include "provisioning/audited_commit.h"
+#include "provisioning/change_fence.h"
 #include "provisioning/import_lock.h"
 #include "provisioning/provisioning_keys.h"
 #include "provisioning/subscriber_change.h"
@@ -41,16 +41,6 @@ void validate_prefix(const IpPrefix& prefix, bool is_ipv4, int max_length) {
 
 uint64_t count_addresses(const Pool& pool) {
   return count_pool_addresses(pool.ipv4_prefix, pool.ipv6_prefix, pool.ipv6_length);
-}
-
-Pool parse_pool_record(const ledger::PoolRecord& record) {
-  return {IpPrefix::parse(record.ipv4_prefix()).value_or(IpPrefix{}),
-          IpPrefix::parse(record.ipv6_prefix()),
-          static_cast<GatewayId>(record.gateway_id()),
-          record.shard_count(),
-          static_cast<uint8_t>(record.ipv6_length() != 0 ? record.ipv6_length() : 64),
-          record.uses_all_addresses(),
-          {record.name(), record.is_manual(), record.is_disabled()}};
 }
 
 // Returns the settings that differ, for the audit log.
@@ -130,10 +120,9 @@ void check_pool_is_unused(LedgerClient& client, const IpPrefix& ipv4_prefix) {
   }
 }
 
-// `lock` keeps other commands from binding an address after the check. Does nothing if that lock or `entry` has
-// changed.
-void commit_pool_removal(LedgerClient& client, const KeyValue& entry, const IpPrefix& ipv4_prefix,
-                         const ImportLock& lock) {
+// `lock` keeps other commands from binding an address after the check.
+Transaction plan_pool_removal(LedgerClient& client, const KeyValue& entry, const IpPrefix& ipv4_prefix,
+                              const ImportLock& lock) {
   check_pool_is_unused(client, ipv4_prefix);
   auto record = parse_ledger_record<ledger::PoolRecord>(entry);
   record.set_is_removed(true);
@@ -142,7 +131,7 @@ void commit_pool_removal(LedgerClient& client, const KeyValue& entry, const IpPr
   transaction.writes.push_back({std::string(pool_removal_key), ipv4_prefix.to_string()});
   transaction.writes.push_back(
       make_audit_write(pool_subject, "remove pool", {"ipv4_prefix=" + ipv4_prefix.to_string()}, client.create_stamp()));
-  client.commit_transactions({transaction});
+  return transaction;
 }
 
 std::optional<KeyValue> find_pool_entry(LedgerClient& client, const IpPrefix& ipv4_prefix) {
@@ -222,6 +211,16 @@ ledger::PoolRecord make_pool_record(const Pool& pool) {
   return record;
 }
 
+Pool parse_pool_record(const ledger::PoolRecord& record) {
+  return {IpPrefix::parse(record.ipv4_prefix()).value_or(IpPrefix{}),
+          IpPrefix::parse(record.ipv6_prefix()),
+          static_cast<GatewayId>(record.gateway_id()),
+          record.shard_count(),
+          static_cast<uint8_t>(record.ipv6_length() != 0 ? record.ipv6_length() : 64),
+          record.uses_all_addresses(),
+          {record.name(), record.is_manual(), record.is_disabled()}};
+}
+
 uint32_t choose_shard_count(const Pool& pool) {
   const uint64_t block_count = count_addresses(pool) / min_default_block_size;
   return static_cast<uint32_t>(std::clamp<uint64_t>(block_count, 1, default_shard_count));
@@ -253,18 +252,20 @@ void add_pool(LedgerClient& client, const Pool& pool) {
   std::vector<std::string> details{"ipv4_prefix=" + pool.ipv4_prefix.to_string()};
   if (pool.ipv6_prefix) details.push_back("ipv6_prefix=" + pool.ipv6_prefix->to_string());
   std::ranges::move(describe_pool_changes({}, pool.settings), std::back_inserter(details));
-  for (int attempt_count = 0; check_new_pool(client, pool); ++attempt_count) {
+  for (int attempt_count = 0;; ++attempt_count) {
+    if (ChangeFence fence(client, pool_subject); !check_new_pool(client, pool) && fence.commit_change({})) return;
     if (attempt_count == 0) check_subscriber_shards(client, pool);
     if (attempt_count > 0) ImportLock::wait_until_free(client);
     const Transaction::Condition lock = take_route_lock(client, attempt_count);
-    const std::optional<size_t> pool_count = check_new_pool(client, pool);
-    if (!pool_count) return;
-    const std::string key = fmt::format("{}{}", pool_prefix, *pool_count);
-    const Transaction transaction{
-        .conditions = {{key, 0}, lock, ImportLock::make_free_condition()},
-        .writes = {{key, make_pool_record(pool).SerializeAsString()},
-                   make_audit_write(pool_subject, "add pool", details, client.create_stamp())}};
-    const bool is_applied = client.commit_transactions({transaction}).front().is_applied;
+    ChangeFence fence(client, pool_subject);
+    Transaction transaction;
+    if (const std::optional<size_t> pool_count = check_new_pool(client, pool)) {
+      const std::string key = fmt::format("{}{}", pool_prefix, *pool_count);
+      transaction = {.conditions = {{key, 0}, lock, ImportLock::make_free_condition()},
+                     .writes = {{key, make_pool_record(pool).SerializeAsString()},
+                                make_audit_write(pool_subject, "add pool", details, client.create_stamp())}};
+    }
+    const bool is_applied = fence.commit_change(transaction);
     release_route_lock(client, lock, attempt_count);
     if (is_applied) return;
   }
@@ -274,43 +275,54 @@ std::vector<Pool> select_pools(LedgerClient& client, const std::string& text) {
   const bool is_prefix = text.find('/') != std::string::npos;
   const IpPrefix prefix = is_prefix ? parse_prefix(text) : IpPrefix();
   if (!is_prefix) validate_name("pool", text);
-  std::vector<Pool> pools = read_pools(client);
-  std::erase_if(pools, [&](const Pool& pool) { return pool.ipv4_prefix != prefix && pool.settings.name != text; });
-  if (pools.empty())
-    throw std::runtime_error(fmt::format("no pool {} {}", is_prefix ? "has the IPv4 prefix" : "is named", text));
-  return pools;
+  while (true) {
+    ChangeFence fence(client, pool_subject);
+    std::vector<Pool> pools = read_pools(client);
+    std::erase_if(pools, [&](const Pool& pool) { return pool.ipv4_prefix != prefix && pool.settings.name != text; });
+    if (!pools.empty()) return pools;
+    if (fence.commit_change({}))
+      throw std::runtime_error(fmt::format("no pool {} {}", is_prefix ? "has the IPv4 prefix" : "is named", text));
+  }
 }
 
 void change_pool(LedgerClient& client, const IpPrefix& ipv4_prefix, const PoolChange& change) {
-  while (const std::optional<KeyValue> entry = find_pool_entry(client, ipv4_prefix)) {
+  while (true) {
+    ChangeFence fence(client, pool_subject);
+    const std::optional<KeyValue> entry = find_pool_entry(client, ipv4_prefix);
+    if (!entry) throw std::runtime_error(fmt::format("no pool has the IPv4 prefix {}", ipv4_prefix.to_string()));
     Pool pool = parse_pool_record(parse_ledger_record<ledger::PoolRecord>(*entry));
     const PoolSettings previous = pool.settings;
     pool.settings = {change.name.value_or(previous.name), change.is_manual.value_or(previous.is_manual),
                      change.is_disabled.value_or(previous.is_disabled)};
     validate_pool(pool);
     std::vector<std::string> details = describe_pool_changes(previous, pool.settings);
-    if (details.empty()) return;
+    if (details.empty()) {
+      if (fence.commit_change({})) return;
+      continue;
+    }
     details.insert(details.begin(), "ipv4_prefix=" + ipv4_prefix.to_string());
     ImportLock::wait_until_free(client);
     Transaction transaction = make_replacement(*entry, make_pool_record(pool).SerializeAsString());
     transaction.conditions.push_back(ImportLock::make_free_condition());
     transaction.writes.push_back({std::string(pool_removal_key), ipv4_prefix.to_string()});
     transaction.writes.push_back(make_audit_write(pool_subject, "change pool", details, client.create_stamp()));
-    if (commit_audited_transactions(client, {transaction}).front().is_applied) return;
+    if (fence.commit_change(transaction)) return;
   }
-  throw std::runtime_error(fmt::format("no pool has the IPv4 prefix {}", ipv4_prefix.to_string()));
 }
 
 void remove_pool(LedgerClient& client, const IpPrefix& ipv4_prefix) {
-  std::optional<KeyValue> entry = find_pool_entry(client, ipv4_prefix);
-  if (!entry) throw std::runtime_error(fmt::format("no pool has the IPv4 prefix {}", ipv4_prefix.to_string()));
-  // A refusal then leaves no lock behind.
-  check_pool_is_unused(client, ipv4_prefix);
-  for (; entry; entry = find_pool_entry(client, ipv4_prefix)) {
+  for (bool has_existed = false;;) {
+    ChangeFence fence(client, pool_subject);
+    const std::optional<KeyValue> entry = find_pool_entry(client, ipv4_prefix);
+    if (!entry && has_existed) return;
+    if (!entry) throw std::runtime_error(fmt::format("no pool has the IPv4 prefix {}", ipv4_prefix.to_string()));
+    // A refusal then leaves no lock behind.
+    if (!std::exchange(has_existed, true)) check_pool_is_unused(client, ipv4_prefix);
     ImportLock lock(client);
     lock.acquire_lock();
-    commit_pool_removal(client, *entry, ipv4_prefix, lock);
+    const bool is_applied = fence.commit_change(plan_pool_removal(client, *entry, ipv4_prefix, lock));
     lock.release_lock();
+    if (is_applied) return;
   }
 }
 

@@ -59,6 +59,7 @@ std::vector<PoolBlock> list_blocks(const Pool& pool);
 uint32_t get_first_offset(const PoolBlock& block);
 uint32_t get_capacity(const PoolBlock& block);
 ledger::PoolRecord make_pool_record(const Pool& pool);
+Pool parse_pool_record(const ledger::PoolRecord& record);
 // Returns the default shard_count for the prefixes of `pool`.
 uint32_t choose_shard_count(const Pool& pool);
 // Throws std::invalid_argument unless `pool` keeps the limits above.
@@ -66,7 +67,8 @@ void validate_pool(const Pool& pool);
 // Does nothing if the same pool exists. Rejects any other overlap with a pool, a routed prefix or GroupPrefixes, and a
 // pool that is not routed.
 void add_pool(LedgerClient& client, const Pool& pool);
-// Returns the pool with the IPv4 prefix `text`, or all with that name. Throws std::runtime_error if there is none.
+// Returns the pool with the IPv4 prefix `text`, or all with that name. Throws std::runtime_error if there is none,
+// and an addition that has timed out cannot apply afterwards.
 std::vector<Pool> select_pools(LedgerClient& client, const std::string& text);
 // An address that another process is binding meanwhile obeys the new settings.
 void change_pool(LedgerClient& client, const IpPrefix& ipv4_prefix, const PoolChange& change);

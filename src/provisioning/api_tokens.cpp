@@ -6,7 +6,7 @@
 #include "crypto/primitives.h"
 #include "ledger/keys.h"
 #include "ledger/stamp.h"
-#include "provisioning/audited_commit.h"
+#include "provisioning/change_fence.h"
 #include "provisioning/subscriber_change.h"
 
 namespace stackbond {
@@ -18,11 +18,11 @@ constexpr size_t max_api_token_count = 1000;
 constexpr char api_token_separator = '~';
 constexpr size_t encoded_secret_size = 2 * sizeof(Key);
 
-std::string make_api_token_key(const std::string& name) { return std::string(api_token_prefix) + name; }
-
 std::string hash_api_token(const std::string& token) { return to_byte_string(compute_sha256({view_bytes(token)})); }
 
 }  // namespace
+
+std::string make_api_token_key(const std::string& name) { return std::string(api_token_prefix) + name; }
 
 ApiRole parse_api_role(const std::string& text) {
   const auto names = get_enumerator_names(ApiRole{});
@@ -46,23 +46,30 @@ std::string add_api_token(LedgerClient& client, const std::string& name, ApiRole
   Transaction transaction = make_replacement({make_api_token_key(name)}, record.SerializeAsString());
   transaction.writes.push_back(
       make_audit_write(api_token_subject, "add token", {"token=" + name, "role=" + record.role()}, stamp));
-  if (!commit_audited_transactions(client, {transaction}).front().is_applied)
-    throw std::runtime_error(fmt::format("a token is named {} already: remove it first, or choose another name", name));
-  return token;
+  while (true) {
+    ChangeFence fence(client, api_token_subject, name);
+    if (client.read_keys({make_api_token_key(name)}).front().revision != 0)
+      throw std::runtime_error(
+          fmt::format("a token is named {} already: remove it first, or choose another name", name));
+    if (fence.commit_change(transaction)) return token;
+  }
 }
 
 void remove_api_token(LedgerClient& client, const std::string& name) {
   validate_name("token", name);
-  for (KeyValue entry = client.read_keys({make_api_token_key(name)}).front(); entry.revision != 0;) {
+  while (true) {
+    ChangeFence fence(client, api_token_subject, name);
+    const KeyValue entry = client.read_keys({make_api_token_key(name)}).front();
+    if (entry.revision == 0) {
+      if (fence.commit_change({})) throw std::runtime_error("no token is named " + name);
+      continue;
+    }
     Transaction deletion = make_replacement(entry, std::nullopt);
     deletion.writes.push_back(make_tombstone({entry.key}));
     deletion.writes.push_back(
         make_audit_write(api_token_subject, "remove token", {"token=" + name}, client.create_stamp()));
-    const TransactionResult result = commit_audited_transactions(client, {deletion}).front();
-    if (result.is_applied) return;
-    entry = result.current.front();
+    if (fence.commit_change(deletion)) return;
   }
-  throw std::runtime_error("no token is named " + name);
 }
 
 ApiTokenTable read_api_tokens(LedgerClient& client) {
@@ -77,12 +84,9 @@ std::string get_api_token_name(const std::string& token) {
   return index != std::string::npos && token.size() == index + 1 + encoded_secret_size ? token.substr(0, index) : "";
 }
 
-ledger::ApiTokenRecord read_api_token(LedgerClient& client, const std::string& name) {
-  return parse_ledger_record<ledger::ApiTokenRecord>(client.read_keys({make_api_token_key(name)}).front());
-}
-
 // The time of a comparison of two hashes tells nothing about the token.
-std::optional<ApiRole> verify_api_token(const std::string& token, const ledger::ApiTokenRecord& record) {
+std::optional<ApiRole> verify_api_token(const std::string& token, const KeyValue& entry) {
+  const auto record = parse_ledger_record<ledger::ApiTokenRecord>(entry);
   return record.token_hash() == hash_api_token(token) ? std::optional(parse_api_role(record.role())) : std::nullopt;
 }
 

@@ -27,9 +27,8 @@ ApiTokenTable read_api_tokens(LedgerClient& client);
 
 // Returns an empty text if `token` does not have the form of a token.
 std::string get_api_token_name(const std::string& token);
-// Returns an empty record if no token has the name.
-ledger::ApiTokenRecord read_api_token(LedgerClient& client, const std::string& name);
-// Returns nothing unless `record` is that of `token`.
-std::optional<ApiRole> verify_api_token(const std::string& token, const ledger::ApiTokenRecord& record);
+std::string make_api_token_key(const std::string& name);
+// Returns nothing unless `entry` has the record of `token`.
+std::optional<ApiRole> verify_api_token(const std::string& token, const KeyValue& entry);
 
 }  // namespace stackbond

@@ -16,9 +16,13 @@ class ErrorList {
     try {
       check();
     } catch (const std::exception& error) {
-      if (++count_ > max_listed_count) return;
-      text_ += fmt::format("{}{}{}{}", text_.empty() ? "" : "\n", origin, origin.empty() ? "" : ": ", error.what());
+      add_error(origin, error.what());
     }
+  }
+
+  void add_error(const std::string& origin, std::string_view message) {
+    if (++count_ > max_listed_count) return;
+    text_ += fmt::format("{}{}{}{}", text_.empty() ? "" : "\n", origin, origin.empty() ? "" : ": ", message);
   }
 
   template <typename Exception>

@@ -45,9 +45,11 @@ void apply_event(const KeyValue& entry, const std::string& binding, const std::m
   const auto open_interval = std::find_if(intervals.rbegin(), intervals.rend(), is_ended_by_event);
   if (open_interval != intervals.rend() && open_interval->keys.size() == 1) {
     open_interval->end = time;
+    if (event.has_ipv6_prefix()) open_interval->ipv6_candidates.insert(event.ipv6_prefix());
     return open_interval->keys.push_back({entry.key, entry.revision});
   }
   BindingInterval interval{binding, {}, id, event.subscriber_name(), time, {}, {{entry.key, entry.revision}}};
+  if (event.has_ipv6_prefix()) interval.ipv6_candidates.insert(event.ipv6_prefix());
   if (!intervals.empty() && !intervals.back().end)
     intervals.back().end = {intervals.back().start.earliest, time.latest};
   if (!event.is_start()) {
@@ -111,8 +113,10 @@ std::vector<BindingInterval> read_overlapping_intervals(LedgerClient& client, co
   std::vector<BindingInterval> result;
   for (auto& [binding, binding_intervals] : intervals) {
     const KeyValue holder = holder_indexes.contains(binding) ? holders[holder_indexes[binding]] : KeyValue();
-    apply_current_holder(binding, BundleId{parse_key_id(holder.key).value_or(0)},
-                         parse_ledger_record<ledger::BundleRecord>(holder), now, binding_intervals);
+    const auto record = parse_ledger_record<ledger::BundleRecord>(holder);
+    apply_current_holder(binding, BundleId{parse_key_id(holder.key).value_or(0)}, record, now, binding_intervals);
+    if (!binding_intervals.empty() && !binding_intervals.back().end && !is_routed_prefix(binding))
+      binding_intervals.back().ipv6_candidates.insert(format_ipv6_prefix(record));
     std::ranges::move(binding_intervals, std::back_inserter(result));
   }
   return result;
@@ -130,15 +134,68 @@ std::optional<IpPrefix> map_to_ipv4(const Pool& pool, const IpPrefix& prefix) {
                   static_cast<uint8_t>(std::clamp<int>(32 - (pool.ipv6_length - length), pool.ipv4_prefix.length, 32))};
 }
 
-std::optional<IpPrefix> find_ipv6_prefix(const std::vector<Pool>& pools, const std::string& binding) {
-  const PrefixRange range(parse_binding(binding));
+// Returns every pool that the group has had. A restore by release 0.4.0 has dropped the record of a replaced pool,
+// which then appears without its IPv6 prefix.
+std::vector<Pool> read_past_and_present_pools(LedgerClient& client) {
+  std::vector<Pool> pools;
+  std::set<std::string> removal_details;
+  for (const KeyValue& entry : client.read_prefix(std::string(pool_prefix))) {
+    const auto record = parse_ledger_record<ledger::PoolRecord>(entry);
+    validate_pool(pools.emplace_back(parse_pool_record(record)));
+    if (record.is_removed()) removal_details.insert("ipv4_prefix=" + record.ipv4_prefix());
+  }
+  for (const provisioning::AuditRecord& record : read_audit_log(client, pool_subject)) {
+    if (record.action() != "remove pool" || record.details().empty()) continue;
+    const std::string& detail = record.details(0);
+    if (removal_details.insert(detail).second) pools.push_back({parse_prefix(detail.substr(detail.find('=') + 1))});
+  }
+  return pools;
+}
+
+std::set<std::string> list_ipv6_candidates(const std::vector<Pool>& pools, const std::string& address) {
+  const PrefixRange range(parse_binding(address));
+  std::set<std::string> candidates;
   for (const Pool& pool : pools) {
-    if (!pool.ipv6_prefix || !PrefixRange(pool.ipv4_prefix).overlaps(range)) continue;
+    if (!PrefixRange(pool.ipv4_prefix).overlaps(range)) continue;
     const PoolBlock whole{{}, pool.ipv4_prefix, pool.ipv6_prefix, pool.ipv6_length};
     const auto offset = static_cast<uint32_t>(range.first - PrefixRange(pool.ipv4_prefix).first);
-    return make_ipv6_prefix(whole.get_addresses(offset).ipv6_prefix, pool.ipv6_length);
+    if (offset >= count_pool_addresses(pool.ipv4_prefix, pool.ipv6_prefix, pool.ipv6_length)) continue;
+    candidates.insert(pool.ipv6_prefix
+                          ? make_ipv6_prefix(whole.get_addresses(offset).ipv6_prefix, pool.ipv6_length).to_string()
+                          : "");
   }
-  return std::nullopt;
+  return candidates;
+}
+
+// Returns the IPv4 prefixes, none within another, whose addresses may have come with a part of the IPv6 `prefix`.
+std::vector<IpPrefix> list_ipv4_candidates(const std::vector<Pool>& pools, const IpPrefix& prefix) {
+  std::vector<IpPrefix> mapped_prefixes;
+  for (const Pool& pool : pools) {
+    if (const std::optional<IpPrefix> addresses = map_to_ipv4(pool, prefix)) mapped_prefixes.push_back(*addresses);
+  }
+  std::ranges::sort(mapped_prefixes, {}, &IpPrefix::length);
+  std::vector<IpPrefix> candidates;
+  for (const IpPrefix& addresses : mapped_prefixes) {
+    const auto overlaps = [&](const IpPrefix& other) { return PrefixRange(other).overlaps(PrefixRange(addresses)); };
+    if (std::ranges::none_of(candidates, overlaps)) candidates.push_back(addresses);
+  }
+  return candidates;
+}
+
+// Sets the IPv6 prefix of the interval of an address. Returns false if the interval has no part of `prefix`.
+bool resolve_ipv6_prefix(const std::vector<Pool>& pools, const IpPrefix& prefix, BindingInterval& interval) {
+  std::set<std::string>& candidates = interval.ipv6_candidates;
+  if (candidates.empty()) candidates = list_ipv6_candidates(pools, interval.binding);
+  if (prefix.address.is_ipv4()) {
+    if (candidates.size() == 1) interval.ipv6_prefix = IpPrefix::parse(*candidates.begin());
+    return true;
+  }
+  interval.is_ambiguous = candidates.size() > 1;
+  for (const std::string& text : candidates) {
+    const std::optional<IpPrefix> candidate = IpPrefix::parse(text);
+    if (candidate && PrefixRange(*candidate).overlaps(PrefixRange(prefix))) interval.ipv6_prefix = candidate;
+  }
+  return interval.ipv6_prefix.has_value();
 }
 
 // Returns the time before which the history may be deleted, or nothing if an earlier run has done so.
@@ -178,14 +235,18 @@ std::optional<WallTime> advance_retention(LedgerClient& client, std::optional<ui
 std::vector<BindingInterval> read_address_history(LedgerClient& client, IpPrefix prefix) {
   prefix = truncate_prefix(prefix, std::min<int>(prefix.length, 64));
   validate_routed_prefix(prefix);
-  const std::vector<Pool> pools = read_pools(client);
-  std::vector<BindingInterval> intervals = read_overlapping_intervals(client, prefix);
-  for (const Pool& pool : pools) {
-    if (const std::optional<IpPrefix> addresses = map_to_ipv4(pool, prefix))
-      std::ranges::move(read_overlapping_intervals(client, *addresses), std::back_inserter(intervals));
+  const std::vector<Pool> pools = read_past_and_present_pools(client);
+  std::vector<BindingInterval> intervals;
+  for (BindingInterval& interval : read_overlapping_intervals(client, prefix)) {
+    if (is_routed_prefix(interval.binding) || resolve_ipv6_prefix(pools, prefix, interval))
+      intervals.push_back(std::move(interval));
   }
-  for (BindingInterval& interval : intervals) {
-    if (!is_routed_prefix(interval.binding)) interval.ipv6_prefix = find_ipv6_prefix(pools, interval.binding);
+  for (const IpPrefix& addresses : list_ipv4_candidates(pools, prefix)) {
+    for (BindingInterval& interval : read_overlapping_intervals(client, addresses)) {
+      // The addresses of a removed pool can be in a routed prefix, which has no IPv6 prefix.
+      if (!is_routed_prefix(interval.binding) && resolve_ipv6_prefix(pools, prefix, interval))
+        intervals.push_back(std::move(interval));
+    }
   }
   std::ranges::stable_sort(
       intervals, {}, [](const BindingInterval& interval) { return PrefixRange(parse_binding(interval.binding)); });

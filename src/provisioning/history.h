@@ -3,6 +3,7 @@
 // Reads and prunes the records of history_records.h. Bad input throws std::invalid_argument.
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,7 +30,8 @@ struct TimeBounds {
 // One subscriber's tenure of an IPv4 address or a routed prefix. It includes its start, and excludes its end.
 struct BindingInterval {
   std::string binding;
-  // The IPv6 prefix that comes with an address.
+  // The IPv6 prefix that came with an address. If there are several candidates, it is the one that was asked for, if
+  // any.
   std::optional<IpPrefix> ipv6_prefix;
   BundleId subscriber_id{};
   std::string subscriber_name;
@@ -38,9 +40,16 @@ struct BindingInterval {
   std::optional<TimeBounds> end;
   // The events that it derives from, without their values.
   std::vector<Transaction::Condition> keys;
+  // Those that its events and its holder record, or else those of each pool that has had the address. An empty text
+  // stands for no prefix.
+  std::set<std::string> ipv6_candidates;
+  // It is listed for one of several candidates.
+  bool is_ambiguous = false;
 
   [[nodiscard]] bool may_include(WallTime time) const { return time >= start.earliest && (!end || time < end->latest); }
-  [[nodiscard]] bool includes(WallTime time) const { return time >= start.latest && (!end || time < end->earliest); }
+  [[nodiscard]] bool includes(WallTime time) const {
+    return !is_ambiguous && time >= start.latest && (!end || time < end->earliest);
+  }
 };
 
 // Returns the intervals of every binding that overlaps `prefix`, ordered by binding and then by time. It takes time in

@@ -129,6 +129,8 @@ std::vector<TransactionResult> LedgerClient::commit_transactions(const std::vect
     });
   }
   wait_until_([&progress] { return progress->pending_count == 0; });
+  if (record_revision && !transactions.empty())
+    record_revision(std::ranges::max_element(progress->results, {}, &TransactionResult::revision)->revision);
   return std::move(progress->results);
 }
 

@@ -69,6 +69,8 @@ class LedgerClient {
 
   // Returns the time and the actor of a change. A test may replace it.
   std::function<ChangeStamp()> create_stamp = create_change_stamp;
+  // If set, it gets a revision that the ledger has reached, after each call of commit_transactions().
+  std::function<void(Revision)> record_revision;
   // The group's own addresses that this process knows from its configuration; see GroupPrefixes.
   std::vector<IpPrefix> group_prefixes;
   // What the routers accept from the gateways. If it is empty, every prefix counts as routed.

@@ -6,7 +6,7 @@
 
 #include "agent/site_config.h"
 #include "ledger/stamp.h"
-#include "provisioning/audited_commit.h"
+#include "provisioning/change_fence.h"
 #include "provisioning/subscriber_change.h"
 
 namespace stackbond {
@@ -21,17 +21,13 @@ SiteProfile parse_profile_entry(const KeyValue& entry) {
 
 // Returns the profile's entry, and whether `request` may change it.
 std::pair<KeyValue, bool> read_checked_profile(LedgerClient& client, const std::string& name,
-                                               const ProfileRequest& request) {
-  const std::vector<std::string> profile_keys{make_profile_key(name)};
-  KeyValue entry = client.read_keys(profile_keys).front();
+                                               const ProfileRequest& request, const ChangeFence& fence) {
+  // The profile is read last, so that it has the result of an earlier request with the same identity.
+  const std::vector<KeyValue> request_entries = client.read_keys(request.list_keys());
+  const KeyValue entry = client.read_keys({make_profile_key(name)}).front();
   if (!request.check_state) return {entry, true};
-  const std::optional<uint32_t> content_hash =
-      request.identity ? parse_content_hash(client.read_keys({make_request_key(*request.identity)}).front())
-                       : std::nullopt;
-  // The earlier request may have been applied between the two reads.
-  if (content_hash) entry = client.read_keys(profile_keys).front();
   const auto profile = entry.revision != 0 ? std::optional(parse_profile_entry(entry)) : std::nullopt;
-  return {entry, request.check_state(profile, content_hash)};
+  return {entry, request.check_state(profile, request.parse_state(request_entries, fence.get_revision()))};
 }
 
 void require_profile(const KeyValue& entry, const std::string& name) {
@@ -63,14 +59,13 @@ std::string describe_profile_use(LedgerClient& client, const std::string& name) 
                      count == 1 ? "" : fmt::format(" and {} more subscribers", count - 1));
 }
 
-// Returns the profile's new revision, or 0 if it has changed since `entry`.
-Revision set_profile_closed(LedgerClient& client, const KeyValue& entry, bool is_closed) {
+Transaction make_closing_change(const KeyValue& entry, bool is_closed) {
   auto record = parse_ledger_record<ledger::ProfileRecord>(entry);
   record.set_is_closed(is_closed);
-  const TransactionResult result =
-      client.commit_transactions({make_replacement(entry, record.SerializeAsString())}).front();
-  return result.is_applied ? result.revision : 0;
+  return make_replacement(entry, record.SerializeAsString());
 }
+
+bool is_closed_profile(const KeyValue& entry) { return parse_ledger_record<ledger::ProfileRecord>(entry).is_closed(); }
 
 }  // namespace
 
@@ -100,7 +95,8 @@ std::string validate_profile(const ProfileChange& change) {
 SiteProfile set_profile(LedgerClient& client, const ProfileChange& change, const ProfileRequest& request) {
   const std::string text = validate_profile(change);
   while (true) {
-    const auto [entry, is_accepted] = read_checked_profile(client, change.name, request);
+    ChangeFence fence(client, profile_subject, change.name);
+    const auto [entry, is_accepted] = read_checked_profile(client, change.name, request, fence);
     if (!is_accepted) return parse_profile_entry(entry);
     check_profile_room(client, change.name, text.size());
     auto record = parse_ledger_record<ledger::ProfileRecord>(entry);
@@ -115,9 +111,8 @@ SiteProfile set_profile(LedgerClient& client, const ProfileChange& change, const
       transaction.writes = {{entry.key, record.SerializeAsString()},
                             make_audit_write(profile_subject, "set profile", details, stamp)};
     }
-    add_request_write(request.identity, stamp.time, transaction);
-    if (transaction.writes.empty() || commit_audited_transactions(client, {transaction}).front().is_applied)
-      return {change.name, record.version(), text};
+    request.extend_transaction(stamp.time, transaction);
+    if (fence.commit_change(transaction)) return {change.name, record.version(), text};
   }
 }
 
@@ -125,16 +120,19 @@ SiteProfile set_profile(LedgerClient& client, const ProfileChange& change, const
 void remove_profile(LedgerClient& client, const std::string& name, const ProfileRequest& request) {
   validate_profile_name(name);
   while (true) {
-    auto [entry, is_accepted] = read_checked_profile(client, name, request);
+    ChangeFence fence(client, profile_subject, name);
+    auto [entry, is_accepted] = read_checked_profile(client, name, request, fence);
+    if (entry.revision == 0 && !fence.commit_change({})) continue;
     if (!is_accepted) return;
     require_profile(entry, name);
-    if (!parse_ledger_record<ledger::ProfileRecord>(entry).is_closed()) {
+    if (!is_closed_profile(entry)) {
       if (const std::string use = describe_profile_use(client, name); !use.empty()) throw std::runtime_error(use);
-      entry.revision = set_profile_closed(client, entry, true);
-      if (entry.revision == 0) continue;
+      if (!fence.commit_change(make_closing_change(entry, true))) continue;
+      entry = client.read_keys({entry.key}).front();
+      if (!is_closed_profile(entry)) continue;
     }
     if (const std::string use = describe_profile_use(client, name); !use.empty()) {
-      set_profile_closed(client, entry, false);
+      client.commit_transactions({make_closing_change(entry, false)});
       throw std::runtime_error(use);
     }
     Transaction deletion = make_replacement(entry, std::nullopt);
@@ -142,8 +140,8 @@ void remove_profile(LedgerClient& client, const std::string& name, const Profile
     deletion.writes.push_back(make_tombstone({entry.key}));
     const ChangeStamp stamp = client.create_stamp();
     deletion.writes.push_back(make_audit_write(profile_subject, "remove profile", {"profile=" + name}, stamp));
-    add_request_write(request.identity, stamp.time, deletion);
-    if (commit_audited_transactions(client, {deletion}).front().is_applied) return;
+    request.extend_transaction(stamp.time, deletion);
+    if (fence.commit_change(deletion)) return;
   }
 }
 

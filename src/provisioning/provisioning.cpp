@@ -10,6 +10,7 @@
 
 #include "ledger/keys.h"
 #include "ledger/shard_notice.h"
+#include "provisioning/change_fence.h"
 #include "provisioning/commit_window.h"
 #include "provisioning/error_list.h"
 #include "provisioning/import_lock.h"
@@ -19,7 +20,8 @@
 #include "provisioning/subscriber_stamps.h"
 
 // Each operation reads the current state and commits conditionally on it. After a conflict it reads again, unless its
-// audit record shows that only the response to an earlier transmission was lost.
+// audit record shows that only the response to an earlier transmission was lost. It also writes the key of the name,
+// which is the subscriber's fence; see change_fence.h.
 
 namespace stackbond {
 namespace {
@@ -29,7 +31,12 @@ struct StoredSubscriber {
   Subscriber subscriber;
   Revision name_revision = 0;
   Revision bundle_revision = 0;
+  // Of make_unknown_name_fence_key().
+  Revision unknown_name_revision = 0;
 
+  [[nodiscard]] Revision get_fence_revision() const {
+    return name_revision != 0 ? name_revision : unknown_name_revision;
+  }
   [[nodiscard]] bool is_active() const { return bundle_revision != 0 && !subscriber.record.is_removed(); }
 };
 
@@ -64,13 +71,20 @@ StoredSubscriber read_subscriber(LedgerClient& client, const std::string& name) 
   return read_subscribers(client, client.read_keys({make_name_key(name)})).front();
 }
 
-// `request_entry` has the key of the request's identity, if it has one. Returns false if the request is dropped.
-bool check_request(const RemoteRequest<Subscriber>& request, const Subscriber& stored, const KeyValue& request_entry) {
-  std::optional<uint32_t> content_hash = parse_content_hash(request_entry);
-  for (const ledger::ApiRequest& earlier : stored.record.api_requests()) {
-    if (request.identity && earlier.key_hash() == request.identity->key_hash()) content_hash = earlier.content_hash();
+bool has_same_key(const ledger::ApiRequest& request, const ledger::ApiRequest& earlier) {
+  return earlier.key_hash() != 0 ? earlier.key_hash() == request.key_hash()
+                                 : earlier.token_key_hash() == request.token_key_hash();
+}
+
+// `request_entries` begins with those of the request's list_keys(). Returns false if the request is dropped.
+bool check_request(const RemoteRequest<Subscriber>& request, const StoredSubscriber& stored,
+                   std::span<const KeyValue> request_entries) {
+  RequestState state = request.parse_state(request_entries, stored.get_fence_revision());
+  for (const ledger::ApiRequest& earlier : stored.subscriber.record.api_requests()) {
+    if (request.identity && has_same_key(*request.identity, earlier))
+      state.earlier_content_hash = earlier.content_hash();
   }
-  return !request.check_state || request.check_state(stored, content_hash);
+  return !request.check_state || request.check_state(stored.subscriber, state);
 }
 
 // Returns the first of `count` consecutive identifiers. An ambiguous commit skips a range, which is harmless.
@@ -110,15 +124,23 @@ struct Task {
   std::vector<std::string> new_bindings;
   // Set if `new_bindings` is not empty; see AddressAllocator::make_pool_condition().
   std::optional<Transaction::Condition> pool_condition;
-  // See ChangeResult::errors.
+  // Why the change conflicts with the ledger.
   std::string error;
   // Set if the change assigns a profile.
   std::optional<Transaction::Condition> profile_condition;
   // Set if check_state has refused `stored`.
   bool is_dropped = false;
+  // The first attempt's unknown_name_revision.
+  std::optional<Revision> first_unknown_name_revision;
 
   [[nodiscard]] bool is_addition() const { return stored.bundle_revision == 0; }
-  [[nodiscard]] bool has_identity() const { return change->remote_request && change->remote_request->identity; }
+  // Its error fails no other task.
+  [[nodiscard]] bool is_independent() const { return change->radius_state || change->remote_request; }
+  // Removals of unknown names change nothing, so they fail at most one attempt of an addition, and no row of an import.
+  [[nodiscard]] bool needs_unknown_name_condition() const {
+    return stored.name_revision == 0 && !change->is_imported &&
+           first_unknown_name_revision == stored.unknown_name_revision;
+  }
   [[nodiscard]] bool needs_identifier() const { return is_addition() && reserved_id == BundleId{}; }
   [[nodiscard]] bool needs_route_lock() const { return std::ranges::any_of(new_bindings, is_routed_prefix); }
   [[nodiscard]] bool changes_record() const {
@@ -152,19 +174,30 @@ void validate_changes(const std::vector<SubscriberChange>& changes) {
 
 void read_stored_states(LedgerClient& client, std::vector<Task>& tasks) {
   std::vector<std::string> keys;
+  // By key, its index in `keys`.
+  absl::flat_hash_map<std::string, size_t> fence_indexes;
+  // For each task, the indexes of its fence and of its request's first key.
+  std::vector<std::pair<size_t, size_t>> key_indexes;
   for (const Task& task : tasks) {
-    if (task.has_identity()) keys.push_back(make_request_key(*task.change->remote_request->identity));
+    const auto [fence, is_new] = fence_indexes.try_emplace(make_unknown_name_fence_key(task.change->name), keys.size());
+    if (is_new) keys.push_back(fence->first);
+    key_indexes.emplace_back(fence->second, keys.size());
+    if (task.change->remote_request)
+      std::ranges::move(task.change->remote_request->list_keys(), std::back_inserter(keys));
   }
   for (const Task& task : tasks) keys.push_back(make_name_key(task.change->name));
   const std::vector<KeyValue> entries = client.read_keys(keys);
-  auto request_entry = entries.begin();
   auto task = tasks.begin();
   for (StoredSubscriber& stored : read_subscribers(client, std::span(entries).last(tasks.size()))) {
+    const auto [fence_index, request_index] = key_indexes[task - tasks.begin()];
+    stored.unknown_name_revision = entries[fence_index].revision;
+    if (!task->first_unknown_name_revision) task->first_unknown_name_revision = stored.unknown_name_revision;
     // An earlier attempt was applied, and the subscriber has been removed since. Its identifier stays used.
     if (stored.subscriber.id == task->reserved_id) task->reserved_id = {};
     if (const auto& request = task->change->remote_request)
-      task->is_dropped = !check_request(*request, stored.subscriber, request->identity ? *request_entry++ : KeyValue());
-    StoredSubscriber free_name{.name_revision = stored.name_revision};
+      task->is_dropped = !check_request(*request, stored, std::span(entries).subspan(request_index));
+    StoredSubscriber free_name{.name_revision = stored.name_revision,
+                               .unknown_name_revision = stored.unknown_name_revision};
     // A repeat of the removal must not remove the name's next subscriber.
     *free_name.subscriber.record.mutable_api_requests() = stored.subscriber.record.api_requests();
     (task++)->stored = std::move(stored.is_active() ? stored : free_name);
@@ -197,7 +230,7 @@ std::vector<IpPrefix> list_new_prefixes(const std::vector<Task>& tasks) {
   return prefixes;
 }
 
-// Stores the intended record in each task's result. Writes nothing.
+// Stores the intended record or an error in each task. Writes nothing.
 // Returns the allocator, unless no change needs one.
 std::optional<AddressAllocator> plan_records(LedgerClient& client, std::vector<Task>& tasks) {
   // Each further change may cost one small read.
@@ -217,12 +250,10 @@ std::optional<AddressAllocator> plan_records(LedgerClient& client, std::vector<T
       return task.is_addition() && !task.change->ipv4_address && !task.change->pool;
     }));
   }
-  ErrorList errors;
   std::optional<ProfileAssigner> profiles;
   if (std::ranges::any_of(tasks, [](const Task& task) { return !task.change->profile.value_or("").empty(); }))
     profiles.emplace(client);
-  const auto run_step = [&](Task& task, const auto& step) {
-    if (!task.change->radius_state && !task.change->remote_request) return errors.run_check(task.change->origin, step);
+  const auto run_step = [](Task& task, const auto& step) {
     try {
       if (task.error.empty()) step();
     } catch (const LedgerTimeout&) {
@@ -252,8 +283,31 @@ std::optional<AddressAllocator> plan_records(LedgerClient& client, std::vector<T
     if (allocator) run_step(task, [&] { task.make_editor().apply_other_bindings(*allocator); });
     task.pool_condition = task.new_bindings.empty() ? std::nullopt : std::optional(allocator->make_pool_condition());
   }
-  errors.throw_if_any<std::runtime_error>();
   return allocator;
+}
+
+// A subscriber is read before the bindings, so an error can be a conflict with a newer state of that subscriber.
+// Returns false if there is such an error. Throws the others, except for those of independent tasks.
+bool confirm_errors(LedgerClient& client, const std::vector<Task>& tasks) {
+  std::vector<std::string> keys;
+  for (const Task& task : tasks) {
+    if (!task.error.empty()) keys.push_back(make_name_key(task.change->name));
+  }
+  if (keys.empty()) return true;
+  const std::vector<KeyValue> entries = client.read_keys(keys);
+  auto entry = entries.begin();
+  bool is_current = true;
+  ErrorList errors;
+  for (const Task& task : tasks) {
+    if (task.error.empty()) continue;
+    if ((entry++)->revision != task.stored.name_revision) {
+      is_current = false;
+    } else if (!task.is_independent()) {
+      errors.add_error(task.change->origin, task.error);
+    }
+  }
+  errors.throw_if_any<std::runtime_error>();
+  return is_current;
 }
 
 void assign_identifiers(LedgerClient& client, std::vector<Task>& tasks) {
@@ -265,21 +319,28 @@ void assign_identifiers(LedgerClient& client, std::vector<Task>& tasks) {
   }
 }
 
-// Returns nothing if the ledger already holds the task's result.
+// Returns nothing if the ledger already holds the result of a task of RADIUS.
 std::optional<Transaction> make_transaction(const Task& task, const Transaction::Condition& route_lock,
                                             const ImportLock& import_lock, const ChangeStamp& stamp) {
   Transaction transaction = task.change->additions;
   std::string value = task.result->record.SerializeAsString();
-  if (value == task.stored.subscriber.record.SerializeAsString())
+  const bool changes_record = value != task.stored.subscriber.record.SerializeAsString();
+  if (!changes_record && task.change->radius_state)
     return transaction.writes.empty() ? std::nullopt : std::optional(std::move(transaction));
   const std::string id_text = std::to_string(to_underlying(task.result->id));
-  if (task.is_addition()) add_write(transaction, make_name_key(task.change->name), task.stored.name_revision, id_text);
+  const std::string& name = task.change->name;
+  if (task.is_addition()) add_write(transaction, make_name_key(name), task.stored.name_revision, id_text);
   for (const std::string& binding : task.new_bindings) add_write(transaction, make_binding_key(binding), 0, id_text);
-  add_write(transaction, make_bundle_key(task.result->id), task.stored.bundle_revision, std::move(value));
+  if (changes_record)
+    add_write(transaction, make_bundle_key(task.result->id), task.stored.bundle_revision, std::move(value));
+  if (!task.is_addition()) add_write(transaction, make_name_key(name), task.stored.name_revision, id_text);
+  if (task.needs_unknown_name_condition())
+    transaction.conditions.push_back({make_unknown_name_fence_key(name), task.stored.unknown_name_revision});
+  if (task.change->remote_request) task.change->remote_request->extend_transaction(stamp.time, transaction);
+  if (!changes_record) return transaction;
   transaction.writes.push_back(make_notice(task.result->id, task.result->record));
   add_history(transaction, *task.result, task.stored.subscriber.record, stamp,
               task.change->remote_request ? task.change->remote_request->actor : "");
-  if (task.has_identity()) add_request_write(task.change->remote_request->identity, stamp.time, transaction);
   if (task.pool_condition) transaction.conditions.push_back(*task.pool_condition);
   if (task.profile_condition) transaction.conditions.push_back(*task.profile_condition);
   if (task.needs_route_lock()) transaction.conditions.push_back(route_lock);
@@ -307,10 +368,11 @@ void commit_chunk(LedgerClient& client, std::span<Task> tasks, const Transaction
   }
   const std::vector<TransactionResult> results = commit_in_window(client, std::move(transactions), stamp.time);
   for (size_t index = 0; index < results.size(); ++index) {
-    if (results[index].is_applied) {
-      ++(attempted[index]->is_addition() ? result.added_count : result.changed_count);
-    } else {
-      remaining.push_back(std::move(*attempted[index]));
+    Task& task = *attempted[index];
+    if (!results[index].is_applied) {
+      remaining.push_back(std::move(task));
+    } else if (task.changes_record() || !task.change->additions.writes.empty()) {
+      ++(task.is_addition() ? result.added_count : result.changed_count);
     }
   }
 }
@@ -352,6 +414,7 @@ void run_tasks(LedgerClient& client, std::vector<Task> tasks, ImportLock& import
     if (attempt_count > 0) drop_removed_rows(tasks);
     drop_outdated_tasks(client, tasks, result);
     std::optional<AddressAllocator> allocator = plan_records(client, tasks);
+    if (!confirm_errors(client, tasks)) continue;
     if (!import_lock.is_held() && needs_import_lock(tasks)) {
       import_lock.acquire_lock();
       continue;
@@ -362,6 +425,10 @@ void run_tasks(LedgerClient& client, std::vector<Task> tasks, ImportLock& import
       import_lock.renew_lock();
       route_lock = take_route_lock(client, attempt_count);
       allocator.emplace(plan_records(client, tasks).value());
+      if (!confirm_errors(client, tasks)) {
+        release_route_lock(client, route_lock, attempt_count++);
+        continue;
+      }
     }
     for (const Task& task : tasks) {
       if (!task.error.empty()) result.errors[task.index] = task.error;
@@ -374,6 +441,39 @@ void run_tasks(LedgerClient& client, std::vector<Task> tasks, ImportLock& import
     // After a conflict, the next attempt examines the same addresses again.
     if (has_bindings && tasks.empty()) allocator->store_cursors();
   }
+}
+
+// Removes `subscriber`, unless that has been done. `name_entry` may already have its successor. Returns false after a
+// conflict.
+bool commit_removal(LedgerClient& client, const KeyValue& name_entry, Revision bundle_revision,
+                    const RemoteRequest<Subscriber>& request, Subscriber& subscriber) {
+  ledger::BundleRecord& record = subscriber.record;
+  const ledger::BundleRecord previous = record;
+  Transaction transaction;
+  if (mark_removed(record) || request.identity) {
+    append_api_request(request, record);
+    stamp_changes(previous, record, read_next_stamp(client));
+    add_write(transaction, make_bundle_key(subscriber.id), bundle_revision, record.SerializeAsString());
+    transaction.writes.push_back(make_notice(subscriber.id, record));
+  }
+  add_write(transaction, name_entry.key, name_entry.revision, name_entry.value);
+  const ChangeStamp stamp = client.create_stamp();
+  add_history(transaction, subscriber, previous, stamp, request.actor);
+  request.extend_transaction(stamp.time, transaction);
+  return commit_in_window(client, {transaction}, stamp.time).front().is_applied;
+}
+
+// A server that has got a new id leaves an evicted record with its name, before or after its own.
+KeyValue find_evicted_server(LedgerClient& client, const std::string& name) {
+  bool is_member = false;
+  for (const KeyValue& entry : client.read_prefix(std::string(member_prefix))) {
+    const auto member = parse_ledger_record<ledger::MemberRecord>(entry);
+    if (member.name() != name) continue;
+    if (member.is_evicted()) return entry;
+    is_member = true;
+  }
+  if (is_member) throw std::runtime_error(fmt::format("server {} is a member: stop it first", name));
+  throw std::runtime_error(fmt::format("no server is named {}", absl::CHexEscape(name)));
 }
 
 }  // namespace
@@ -440,49 +540,40 @@ std::vector<Subscriber> list_subscribers(LedgerClient& client, const SubscriberP
 }
 
 Subscriber remove_subscriber(LedgerClient& client, const std::string& name, const RemoteRequest<Subscriber>& request) {
-  KeyValue request_entry =
-      request.identity ? client.read_keys({make_request_key(*request.identity)}).front() : KeyValue();
-  auto [subscriber, name_revision, revision] = read_subscriber(client, name);
-  ledger::BundleRecord& record = subscriber.record;
-  while (check_request(request, subscriber, request_entry)) {
-    if (revision == 0) throw std::runtime_error(fmt::format("no subscriber is named {}", name));
-    const ledger::BundleRecord previous = record;
-    if (!mark_removed(record) && !request.identity) break;
-    append_api_request(request, record);
-    stamp_changes(previous, record, read_next_stamp(client));
-    Transaction transaction;
-    add_write(transaction, make_bundle_key(subscriber.id), revision, record.SerializeAsString());
-    transaction.writes.push_back(make_notice(subscriber.id, record));
-    const ChangeStamp stamp = client.create_stamp();
-    add_history(transaction, subscriber, previous, stamp, request.actor);
-    add_request_write(request.identity, stamp.time, transaction);
-    const TransactionResult result = commit_in_window(client, {transaction}, stamp.time).front();
-    if (result.is_applied) break;
-    record = parse_ledger_record<ledger::BundleRecord>(result.current.front());
-    revision = result.current.front().revision;
-    if (request.identity) request_entry = result.current.at(1);
+  validate_subscriber_name(name);
+  std::vector<std::string> keys = request.list_keys();
+  keys.insert(keys.end(), {make_unknown_name_fence_key(name), make_name_key(name)});
+  // The name's entry when an attempt first found an active subscriber. No later attempt removes its successor.
+  std::optional<KeyValue> target_entry;
+  while (true) {
+    const std::vector<KeyValue> entries = client.read_keys(keys);
+    const KeyValue& name_entry = entries.back();
+    const KeyValue& fence = entries[entries.size() - 2];
+    StoredSubscriber stored = read_subscribers(client, std::array{target_entry.value_or(name_entry)}).front();
+    stored.name_revision = name_entry.revision;
+    stored.unknown_name_revision = fence.revision;
+    const bool is_accepted = check_request(request, stored, entries);
+    if (stored.bundle_revision == 0) {
+      const Transaction transaction{{{name_entry.key, name_entry.revision}}, {{fence.key, ""}}};
+      if (!client.commit_transactions({transaction}).front().is_applied) continue;
+      if (is_accepted) throw std::runtime_error(fmt::format("no subscriber is named {}", name));
+    }
+    if (stored.is_active() && !target_entry) target_entry = name_entry;
+    if (!is_accepted || commit_removal(client, name_entry, stored.bundle_revision, request, stored.subscriber))
+      return std::move(stored.subscriber);
   }
-  return subscriber;
 }
 
 void remove_server(LedgerClient& client, const std::string& name) {
-  // A server that has got a new id leaves an evicted record with its name, before or after its own.
-  bool is_member = false;
-  for (const KeyValue& entry : client.read_prefix(std::string(member_prefix))) {
-    const auto member = parse_ledger_record<ledger::MemberRecord>(entry);
-    if (member.name() != name) continue;
-    if (member.is_evicted()) {
-      const std::string drain_key = make_drain_key(ServerId(parse_key_id(entry.key).value_or(0)));
-      const Transaction deletion{
-          {{entry.key, entry.revision}},
-          {{entry.key, std::nullopt}, make_tombstone(entry), {drain_key, std::nullopt}, make_tombstone({drain_key})}};
-      const TransactionResult result = client.commit_transactions({deletion}).front();
-      if (result.is_applied || result.current.front().revision == 0) return;
-    }
-    is_member = true;
+  while (true) {
+    ChangeFence fence(client, maintenance_subject);
+    const KeyValue entry = find_evicted_server(client, name);
+    const std::string drain_key = make_drain_key(ServerId(parse_key_id(entry.key).value_or(0)));
+    Transaction deletion = make_replacement(entry, std::nullopt);
+    deletion.writes.insert(deletion.writes.end(),
+                           {make_tombstone(entry), {drain_key, std::nullopt}, make_tombstone({drain_key})});
+    if (fence.commit_change(deletion)) return;
   }
-  if (is_member) throw std::runtime_error(fmt::format("server {} is a member: stop it first", name));
-  throw std::runtime_error(fmt::format("no server is named {}", absl::CHexEscape(name)));
 }
 
 }  // namespace stackbond

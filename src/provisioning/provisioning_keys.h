@@ -22,6 +22,8 @@ inline constexpr std::string_view import_lock_key = "/stackbond/v1/provisioning/
 inline constexpr std::string_view pool_removal_key = "/stackbond/v1/provisioning/pool_removal";
 // Holds AllocationCursors. Without it, the next binding reads all others.
 inline constexpr std::string_view allocation_cursors_key = "/stackbond/v1/provisioning/cursors";
+// No writer creates it, so a transaction that expects its absence succeeds and returns the ledger's revision.
+inline constexpr std::string_view absent_key = "/stackbond/absent";
 
 inline std::string make_name_key(const std::string& name) { return std::string(name_prefix) + name; }
 

@@ -5,17 +5,31 @@
 #include "provisioning/ledger_client.h"
 
 namespace stackbond {
+namespace {
 
 std::string make_request_key(const ledger::ApiRequest& identity) {
   return fmt::format("{}{:016x}", request_prefix, identity.key_hash());
 }
 
-std::optional<uint32_t> parse_content_hash(const KeyValue& entry) {
-  if (entry.revision == 0) return std::nullopt;
-  return parse_ledger_record<provisioning::RequestRecord>(entry).content_hash();
+}  // namespace
+
+std::vector<std::string> RequestOrigin::list_keys() const {
+  std::vector<std::string> keys;
+  if (identity) keys.push_back(make_request_key(*identity));
+  if (token) keys.push_back(token->key);
+  return keys;
 }
 
-void add_request_write(const std::optional<ledger::ApiRequest>& identity, WallTime time, Transaction& transaction) {
+RequestState RequestOrigin::parse_state(std::span<const KeyValue> entries, Revision fence_revision) const {
+  RequestState state{.fence_revision = fence_revision};
+  if (identity && entries.front().revision != 0)
+    state.earlier_content_hash = parse_ledger_record<provisioning::RequestRecord>(entries.front()).content_hash();
+  state.is_token_revoked = token && entries[identity ? 1 : 0].revision != token->revision;
+  return state;
+}
+
+void RequestOrigin::extend_transaction(WallTime time, Transaction& transaction) const {
+  if (token) transaction.conditions.push_back(*token);
   if (!identity) return;
   provisioning::RequestRecord record;
   record.set_content_hash(identity->content_hash());

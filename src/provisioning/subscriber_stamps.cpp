@@ -2,12 +2,10 @@
 
 #include "ledger/keys.h"
 #include "provisioning/coa_override.h"
+#include "provisioning/provisioning_keys.h"
 
 namespace stackbond {
 namespace {
-
-// No writer creates it, so a transaction that expects its absence succeeds and returns the ledger's revision.
-constexpr std::string_view absent_key = "/stackbond/absent";
 
 std::string serialize_setting(const ledger::BundleRecord& record, Setting setting) {
   ledger::BundleRecord fields;

@@ -13,12 +13,27 @@
 namespace stackbond {
 namespace {
 
+std::string get_pool_setting_name(const ledger::PoolRecord& pool) {
+  const std::string name = std::string(pool_prefix) + pool.ipv4_prefix();
+  return pool.is_replaced() ? fmt::format("{} {} {}", name, pool.ipv6_prefix(), pool.ipv6_length()) : name;
+}
+
+// The address history finds an earlier IPv6 prefix through the record of its pool.
+void keep_replaced_pool(GroupSetting earlier, const GroupSetting& later, GroupSettings& settings) {
+  auto pool = parse_ledger_record<ledger::PoolRecord>({std::string(pool_prefix), earlier.value});
+  const auto later_pool = parse_ledger_record<ledger::PoolRecord>({std::string(pool_prefix), later.value});
+  if (pool.ipv6_prefix() == later_pool.ipv6_prefix() && pool.ipv6_length() == later_pool.ipv6_length()) return;
+  pool.set_is_removed(true);
+  pool.set_is_replaced(true);
+  earlier.value = pool.SerializeAsString();
+  settings.try_emplace(get_pool_setting_name(pool), std::move(earlier));
+}
+
 // Returns nothing if `entry` is no setting.
 std::optional<std::string> find_setting_name(const KeyValue& entry) {
   const std::string& key = entry.key;
   if (key.starts_with(tombstone_prefix)) return std::string(ledger_prefix) + key.substr(tombstone_prefix.size());
-  if (key.starts_with(pool_prefix))
-    return std::string(pool_prefix) + parse_ledger_record<ledger::PoolRecord>(entry).ipv4_prefix();
+  if (key.starts_with(pool_prefix)) return get_pool_setting_name(parse_ledger_record<ledger::PoolRecord>(entry));
   if (key == history_retention_key) return key;
   const bool is_transient = key == lineage_key || key == rebalance_key || key.starts_with(shard_prefix);
   return key.starts_with(group_prefix) && !is_transient ? std::optional(key) : std::nullopt;
@@ -30,7 +45,9 @@ void merge_group_setting(const std::string& name, GroupSetting copy, GroupSettin
     return std::tuple(get_rank(setting.stamp), setting.is_deleted, std::string_view(setting.value));
   };
   const auto [entry, is_new] = settings.try_emplace(name, copy);
-  if (!is_new && get_order(copy) > get_order(entry->second)) entry->second = std::move(copy);
+  if (is_new) return;
+  if (get_order(copy) > get_order(entry->second)) std::swap(entry->second, copy);
+  if (name.starts_with(pool_prefix)) keep_replaced_pool(std::move(copy), entry->second, settings);
 }
 
 void merge_group_copy(const GroupCopy& copy, GroupSettings& settings) {

@@ -1,1 +1,1 @@
-stackbond_add_tests(api stackbond_api)
+stackbond_add_tests(api stackbond_api stackbond_ctl)

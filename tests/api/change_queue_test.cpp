@@ -5,6 +5,7 @@
 #include <future>
 #include <thread>
 
+#include "api/token_reader.h"
 #include "provisioning/api_tokens.h"
 #include "tests/support/memory_store.h"
 
@@ -28,7 +29,7 @@ TEST_F(ApiLedgerTest, AConflictFailsOnlyItsOwnRequestOfABatch) {
   for (int index = 0; index < 40; ++index) {
     SubscriberChange change{.name = "site-" + std::to_string(index % 4 == 1 ? 1 : index),
                             .may_lack_key = true,
-                            .remote_request = {{"token:test", {}, [](const Subscriber&, auto) { return true; }}}};
+                            .remote_request = {{{"token:test"}, [](const Subscriber&, auto) { return true; }}}};
     if (index % 4 == 0) change.ipv4_address = parse_ipv4_address("10.0.0.200");
     results.push_back(std::async(std::launch::async, [&queue, change] { return queue.commit_change(change); }));
   }
@@ -50,7 +51,7 @@ TEST_F(ApiLedgerTest, AConflictFailsOnlyItsOwnRequestOfABatch) {
 TEST_F(ApiLedgerTest, TheLedgerHasNoTokenAndARemovedOneStaysInvalid) {
   const std::string token = add_api_token(client_, "billing", ApiRole::provision);
   const auto find_role = [this](const std::string& text) {
-    return verify_api_token(text, read_api_token(client_, get_api_token_name(text)));
+    return verify_api_token(text, TokenReader(client_).read_token(get_api_token_name(text)));
   };
   EXPECT_EQ(find_role(token), ApiRole::provision);
   EXPECT_EQ(find_role(token + '0'), std::nullopt);
@@ -61,6 +62,28 @@ TEST_F(ApiLedgerTest, TheLedgerHasNoTokenAndARemovedOneStaysInvalid) {
   EXPECT_EQ(find_role(token), std::nullopt);
   EXPECT_EQ(find_role(add_api_token(client_, "billing", ApiRole::read)), ApiRole::read);
   EXPECT_EQ(find_role(token), std::nullopt);
+}
+
+TEST_F(ApiLedgerTest, EachOfManyConcurrentTokenReadsSeesTheWritesBeforeIt) {
+  std::mutex store_mutex;
+  LedgerClient client(store_, [&](const auto& /*is_done*/) {
+    std::unique_lock lock(store_mutex);
+    store_.run_callbacks();
+    lock.unlock();
+    std::this_thread::sleep_for(200us);
+  });
+  TokenReader reader(client);
+  const auto check_reads = [&](const std::string& name) {
+    for (int index = 0; index < 30; ++index) {
+      std::unique_lock lock(store_mutex);
+      store_.write_key(make_api_token_key(name), std::to_string(index));
+      lock.unlock();
+      EXPECT_EQ(reader.read_token(name).value, std::to_string(index));
+    }
+  };
+  std::vector<std::jthread> threads(16);
+  for (size_t index = 0; index < threads.size(); ++index)
+    threads[index] = std::jthread(check_reads, std::to_string(index));
 }
 
 }  // namespace

@@ -5,7 +5,11 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
+#include <future>
 #include <list>
+#include <thread>
+
+#include "tests/support/raw_connection.h"
 
 namespace stackbond::ctl {
 namespace {
@@ -78,6 +82,35 @@ TEST_F(HttpServiceTest, AnExceptionEndsOnlyItsRequest) {
   EXPECT_THAT(fetch_response("GET /exception HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 500"));
   EXPECT_EQ(fetch_response("GET /large-header HTTP/1.0\r\n\r\n"), "");
   EXPECT_THAT(fetch_response("GET /a HTTP/1.0\r\n\r\n"), EndsWith("</a >"));
+}
+
+TEST(HttpServiceAbandonment, TheHandlerSeesThatTheClientHasClosedItsConnection) {
+  std::promise<bool> first_result;
+  std::promise<bool> second_result;
+  HttpService service({IpAddress::from_ipv4(0x7f00'0001), 0}, {}, [&](const ApiRequest& request) {
+    first_result.set_value(request.is_abandoned());
+    const TimePoint deadline = read_monotonic_clock() + 30s;
+    while (!request.is_abandoned() && read_monotonic_clock() < deadline) std::this_thread::sleep_for(1ms);
+    second_result.set_value(request.is_abandoned());
+    return ApiResponse();
+  });
+  service.start();
+  std::optional<RawConnection> connection(service.get_address());
+  connection->send_text("PUT / HTTP/1.1\r\n\r\n");
+  EXPECT_FALSE(first_result.get_future().get());
+  connection.reset();
+  EXPECT_TRUE(second_result.get_future().get());
+}
+
+TEST(HttpServiceAbandonment, TheArrivalTimePrecedesALateRead) {
+  HttpService service({IpAddress::from_ipv4(0x7f00'0001), 0}, {}, [](const ApiRequest& request) {
+    return ApiResponse{.body = read_monotonic_clock() - request.arrival_time >= 80ms ? "late" : "recent"};
+  });
+  const RawConnection connection(service.get_address());
+  connection.send_text("PUT / HTTP/1.0\r\n\r\n");
+  std::this_thread::sleep_for(200ms);
+  service.start();
+  EXPECT_THAT(connection.read_until_closed(), EndsWith("late"));
 }
 
 TEST_F(HttpServiceTest, ANewConnectionReplacesTheLongestSilentOne) {

@@ -77,6 +77,65 @@ TEST_F(HistoryTest, BoundsTheTimeOfACommitThatTheLedgerDelays) {
   EXPECT_THAT(list_intervals("10.0.1.2/31"), ElementsAre("10.0.1.2 a 1001 1002..1007", "10.0.1.3 a 1002..1007 now"));
 }
 
+class ReplacedPoolTest : public HistoryTest {
+ protected:
+  // 2001:db9:0:203::/64 is that of "mill". In the new pool it belongs to the address that "farm" had.
+  ReplacedPoolTest() {
+    add_pool(client_, {parse_prefix("10.1.0.0/22"), parse_prefix("2001:db9::/46"), GatewayId{1}});
+    bind_subscriber("farm", "10.1.0.2");
+    bind_subscriber("mill", "10.1.2.3");
+    for (const char* name : {"farm", "mill"}) remove_and_free(name);
+    remove_pool(client_, parse_prefix("10.1.0.0/22"));
+  }
+
+  void add_new_pool() {
+    ++day_;
+    add_pool(client_, {parse_prefix("10.1.0.0/22"), parse_prefix("2001:db9::/46"), GatewayId{1}, 0, 56});
+    bind_subscriber("shop", "10.1.0.2");
+  }
+
+  // Gives the events the form of release 0.4.0.
+  void clear_ipv6_prefixes() {
+    for (const KeyValue& entry : client_.read_prefix(std::string(binding_history_prefix))) {
+      auto event = parse_ledger_record<provisioning::BindingEvent>(entry);
+      event.clear_ipv6_prefix();
+      store_.write_key(entry.key, event.SerializeAsString());
+    }
+  }
+
+  // Returns "NAME IPV6_PREFIX" for each interval, with a question mark if it is ambiguous.
+  std::vector<std::string> list_holders(const std::string& prefix = "2001:db9:0:203::/64") {
+    std::vector<std::string> lines;
+    for (const BindingInterval& interval : read_address_history(client_, parse_prefix(prefix))) {
+      lines.push_back(fmt::format("{} {}{}", interval.subscriber_name,
+                                  interval.ipv6_prefix ? interval.ipv6_prefix->to_string() : "none",
+                                  interval.includes(interval.start.latest) ? "" : "?"));
+    }
+    return lines;
+  }
+};
+
+TEST_F(ReplacedPoolTest, EachSubscriberHasTheIpv6PrefixOfItsOwnTime) {
+  EXPECT_THAT(list_holders(), ElementsAre("mill 2001:db9:0:203::/64"));
+  add_new_pool();
+  EXPECT_THAT(list_holders(), ElementsAre("shop 2001:db9:0:200::/56", "mill 2001:db9:0:203::/64"));
+  EXPECT_THAT(list_holders("10.1.0.2/32"), ElementsAre("farm 2001:db9:0:2::/64", "shop 2001:db9:0:200::/56"));
+  EXPECT_THAT(list_holders("2001:db9::/32"), testing::SizeIs(3));
+}
+
+TEST_F(ReplacedPoolTest, AnEventOfAnEarlierReleaseIsRightOrUncertain) {
+  clear_ipv6_prefixes();
+  EXPECT_THAT(list_holders(), ElementsAre("mill 2001:db9:0:203::/64"));
+  add_new_pool();
+  clear_ipv6_prefixes();
+  EXPECT_THAT(list_holders(),
+              ElementsAre("farm 2001:db9:0:200::/56?", "shop 2001:db9:0:200::/56", "mill 2001:db9:0:203::/64?"));
+  EXPECT_THAT(list_holders("10.1.0.2/32"), ElementsAre("farm none", "shop 2001:db9:0:200::/56"));
+  // A restore by that release drops the removed pool.
+  store_.apply_transaction({.writes = {{std::string(pool_prefix) + "1", std::nullopt}}});
+  EXPECT_THAT(list_holders(), ElementsAre("farm 2001:db9:0:200::/56?", "shop 2001:db9:0:200::/56"));
+}
+
 TEST_F(HistoryTest, PrunesACommitWindowWithItsLastEvent) {
   store_.before_transaction = [&](const Transaction& transaction) { day_ += transaction.writes.size() > 2 ? 5 : 0; };
   bind_subscriber("current", "10.0.1.2");
@@ -94,7 +153,8 @@ TEST_F(HistoryTest, PrunesACommitWindowWithItsLastEvent) {
 TEST_F(HistoryTest, KeepsTheKeyOfARequestForItsRetention) {
   ledger::ApiRequest identity;
   identity.set_key_hash(7);
-  const ProfileRequest request{"token:test", identity, [](const auto&, std::optional<uint32_t> hash) { return !hash; }};
+  const ProfileRequest request{{"token:test", identity},
+                               [](const auto&, const RequestState& state) { return !state.earlier_content_hash; }};
   set_profile(client_, {"lte", "#1"}, request);
   set_profile(client_, {"lte", "#2"});
   day_ += static_cast<int>(request_retention.count());

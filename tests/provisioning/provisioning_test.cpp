@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "ledger/keys.h"
 #include "provisioning/provisioning_keys.h"
+#include "tests/provisioning/ledger_contents.h"
 #include "tests/support/memory_store.h"
 
 namespace stackbond {
@@ -145,7 +146,7 @@ TEST_F(Provisioning, RepeatsChangeNothing) {
   add_pool(client_, make_pool("10.0.0.0/24"));
   add_names({"a", "b"});
   remove_subscriber(client_, "b");
-  const Revision revision = store_.get_revision();
+  const auto contents = read_ledger_contents(client_);
   add_pool(client_, make_pool("10.0.0.0/24"));
   add_names({"a"});
   remove_subscriber(client_, "b");
@@ -154,7 +155,7 @@ TEST_F(Provisioning, RepeatsChangeNothing) {
         add_subscribers(client_, {{"c", Key{1}}, {"a", Key{2}}});
       },
       ThrowsMessage<std::runtime_error>(HasSubstr("another public key")));
-  EXPECT_EQ(store_.get_revision(), revision);
+  EXPECT_EQ(read_ledger_contents(client_), contents);
 }
 
 TEST_F(Provisioning, NeverReusesIdentifierOrAddress) {

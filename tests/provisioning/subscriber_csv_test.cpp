@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "provisioning/csv.h"
+#include "tests/provisioning/ledger_contents.h"
 #include "tests/support/memory_store.h"
 
 namespace stackbond {
@@ -67,9 +68,9 @@ TEST_F(SubscriberImport, ReadsASpreadsheetsFileAndItsOwnExport) {
                 "a,1,'{0},,10.0.0.3,192.0.2.0/28 2001:db8:1::/56,2.5,,no,,,no\n"
                 "b,2,'{0},,10.0.0.2,,100,20,yes,,,no\n",
                 key_text));
-  const Revision revision = store_.get_revision();
+  const auto contents = read_ledger_contents(client_);
   EXPECT_THAT(import_text(exported), FieldsAre(testing::SizeIs(2), 0, 0, testing::IsEmpty(), testing::IsEmpty()));
-  EXPECT_EQ(store_.get_revision(), revision);
+  EXPECT_EQ(read_ledger_contents(client_), contents);
 }
 
 TEST_F(SubscriberImport, DetectsTheSeparatorAndTheEncodingAndSkipsTitles) {

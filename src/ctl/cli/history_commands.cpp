@@ -58,6 +58,7 @@ Report run_address_history(LedgerClient& client, const IpPrefix& prefix, std::op
         fmt::format("bindings that ended before {} are no longer kept", format_wall_time(pruned_time)));
   Json& rows = report.json["bindings"] = Json::array();
   std::map<WallTime, WallTime> delays;
+  bool has_ambiguous_row = false;
   for (const BindingInterval& interval : intervals) {
     if (time && !interval.may_include(*time)) continue;
     Json& row =
@@ -70,11 +71,17 @@ Report run_address_history(LedgerClient& client, const IpPrefix& prefix, std::op
     for (const TimeBounds& bounds : {interval.start, interval.end.value_or(TimeBounds{})}) {
       if (bounds.is_delayed) delays[bounds.earliest] = bounds.latest;
     }
+    has_ambiguous_row |= interval.is_ambiguous;
     if (time) row["certain"] = is_complete && interval.includes(*time);
   }
   for (const auto& [start_time, end_time] : delays) {
     report.warnings.push_back(fmt::format("the change of {} may have taken effect as late as {}",
                                           format_wall_time(start_time), format_wall_time(end_time)));
+  }
+  if (has_ambiguous_row) {
+    report.warnings.emplace_back(
+        "a pool has been replaced, and the history does not record which pool's IPv6 prefix each listed subscriber "
+        "had");
   }
   std::vector<std::string> keys{"binding", "ipv6_prefix", "name", "id", "start", "end"};
   if (time) keys.emplace_back("certain");

@@ -5,7 +5,7 @@
 
 #include "ledger/history_records.h"
 #include "ledger/keys.h"
-#include "provisioning/audited_commit.h"
+#include "provisioning/change_fence.h"
 #include "provisioning/subscriber_change.h"
 #include "wire/outage_policy.h"
 
@@ -46,15 +46,16 @@ Report run_outage_policy_set(LedgerClient& client, OutagePolicy policy) {
   const std::string value = record.SerializeAsString();
   const std::string detail =
       "fallback_after=" + (policy.fallback_delay_s == 0 ? "never" : std::to_string(policy.fallback_delay_s));
-  for (KeyValue current = client.read_keys({key}).front(); current.revision == 0 || current.value != value;) {
-    const Transaction transaction{
-        {{key, current.revision}},
-        {{key, value}, make_audit_write(outage_policy_subject, "set outage policy", {detail}, client.create_stamp())}};
-    const TransactionResult result = commit_audited_transactions(client, {transaction}).front();
-    if (result.is_applied) break;
-    current = result.current.front();
+  while (true) {
+    ChangeFence fence(client, outage_policy_subject);
+    const KeyValue current = client.read_keys({key}).front();
+    Transaction transaction{{{key, current.revision}}};
+    if (current.revision == 0 || current.value != value) {
+      transaction.writes = {
+          {key, value}, make_audit_write(outage_policy_subject, "set outage policy", {detail}, client.create_stamp())};
+    }
+    if (fence.commit_change(transaction)) return describe_outage_policy(policy.fallback_delay_s);
   }
-  return describe_outage_policy(policy.fallback_delay_s);
 }
 
 }  // namespace

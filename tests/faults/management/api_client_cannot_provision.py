@@ -16,6 +16,7 @@ from fixture.system import poll_until, run_command, try_command, wait_until
 URL = "https://10.0.0.1:4706"
 FARM = "/v1/subscribers/farm"
 PORTAL_ADDRESS = "198.18.0.80"
+PASSWORD = "0123456789abcdef"
 ROLES = ["read", "support", "provision", "admin"]
 JSON_TYPE = {"Content-Type": "application/json"}
 # The method, the path, the options of the request, the status and a part of the message.
@@ -127,8 +128,11 @@ def check_api() -> tuple[bool, str]:
     run_command(f"ip address add {PORTAL_ADDRESS} dev lo")
     files, ca_path = group.host_directory, group.host_directory / "ledger-ca.crt"
     tls_options = ["--tls-certificate", files / "host.crt", "--tls-key", files / "host.key"]
+    password_path = WORK_DIRECTORY / "password"
+    password_path.touch(0o600)
+    password_path.write_text(PASSWORD)
     web = [PROGRAM_DIRECTORY / "stackbondctl", "-c", files / "ctl.toml", "web"]
-    group.start_process("web", [*web, "--listen", "10.0.0.1:4706", *tls_options])
+    group.start_process("web", [*web, "--listen", "10.0.0.1:4706", "--token-file", password_path, *tls_options])
     group.add_namespace("office")
     relay = [PROGRAM_DIRECTORY / "stackbondctl", "-c", "/absent", "web", "--api", URL, "--api-ca-file", ca_path]
     group.start_process("relay", ["ip", "netns", "exec", "office", *relay])
@@ -158,8 +162,10 @@ def check_api() -> tuple[bool, str]:
     group.run_ctl("api-token remove admin-user")
     actual["revoked"] = clients["admin"].send_request("PATCH", FARM, {}).status_code == 401
     group.destroy_ledger()
-    wait_until("the outage is noticed", lambda: clients["read"].fetch_json("GET", "/v1/status")["ledger"]["data_age_s"])
+    monitor = ApiClient(URL, PASSWORD, ca_path, "office")
+    wait_until("the outage is noticed", lambda: monitor.fetch_json("GET", "/v1/status")["ledger"]["data_age_s"])
     actual["ledger outage"] = billing.send_request("PATCH", FARM, {}).status_code == 503
+    actual["no token in the outage"] = clients["read"].send_request("GET", "/v1/status").status_code == 503
     group.restore_ledger("first.backup")
     wait_until("the API has restarted", lambda: billing.is_ready() and billing.send_request("GET", FARM).ok)
     actual["revoked after a restore"] = clients["admin"].send_request("GET", FARM).status_code == 401
