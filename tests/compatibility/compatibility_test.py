@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import tempfile
+import tomllib
 import unittest
 from pathlib import Path
 from typing import Any
@@ -39,6 +40,8 @@ class ReleaseTest(unittest.TestCase):
         self.group.start_router()
         # Release 0.2.0 had no history, usage snapshots, tokens, RADIUS or state file of the agent.
         self.has_history = "outputs" in self.expected
+        # Release 0.3.0 had no profiles, data caps, site logs or API.
+        self.has_profiles = "profile list" in self.expected.get("outputs", {})
         if self.has_history:
             self.group.add_radius_hosts()
             self.group.add_site(SUSPENDED_SITE_NAME)
@@ -52,7 +55,7 @@ class ReleaseTest(unittest.TestCase):
                    lambda: {row["state"] for row in self.group.run_ctl("ledger status")["members"]} == {"voter"})
 
     def add_plan_keys(self) -> None:
-        """No stored plan has an IPv6 prefix in private_prefixes, so `init` must name the keys that it needs."""
+        """No plan before 0.4.0 has an IPv6 prefix in private_prefixes, so `init` must name the keys that it needs."""
         error = self.group.core.try_script("stackbondctl init group.toml --output-directory group").stderr
         self.assertRegex(error, "private_prefixes is missing|bgp.router_ipv6_address, ipv6_address of core-1")
         self.group.core.run_script(r"""
@@ -63,6 +66,8 @@ class ReleaseTest(unittest.TestCase):
     def test_ledger_disks(self) -> None:
         if self.has_history:
             self.check_agent_state_files()
+        if self.has_profiles:
+            self.check_agent_profile_files()
         self.network.run_on_hosts(CORE_NAMES, "systemctl start stackbond-ledger")
         self.wait_for_voters()
         self.check_group()
@@ -70,7 +75,8 @@ class ReleaseTest(unittest.TestCase):
             self.check_accounting_stops()
         self.check_management(profile_state="applied")
         self.network.run_on_hosts(CORE_NAMES, "test ! -e /var/lib/stackbond-ledger/replaced-*")
-        self.add_plan_keys()
+        if "ipv6_address" not in (self.group.core.home / "group.toml").read_text():
+            self.add_plan_keys()
         self.group.core.run_script("""
             stackbondctl init group.toml --output-directory group
             for key in group identity; do cmp {group/hosts/core-1,/etc/stackbond}/$key.key; done""")
@@ -87,6 +93,8 @@ class ReleaseTest(unittest.TestCase):
         self.group.start_gateways_and_servers()
         self.check_reports()
         self.check_bindings()
+        if self.has_profiles:
+            self.check_api_retries()
         self.check_traffic()
         if self.has_history:
             self.check_radius()
@@ -126,13 +134,34 @@ class ReleaseTest(unittest.TestCase):
         suspended.run_script("systemctl stop stackbond-agent")
         self.assertNotEqual(suspended.try_script(route_query).returncode, 0)
 
+    def check_agent_profile_files(self) -> None:
+        """Expects the profile and the data cap's count at a site that cannot reach the group."""
+        mill, path = self.group.hosts["mill"], "/var/lib/stackbond-agent/stackbond0.state.quota"
+        stored_bytes = tomllib.loads(mill.run_script(f"cat {path}"))["wan0"]["used_bytes"]
+        self.assertGreater(stored_bytes, 1e6)
+        # The count would end with the month in which it was stored.
+        mill.run_script(f'sed -i "/^unix_time_s/s/=.*/= $(date +%s)/" {path}; systemctl start stackbond-agent')
+        status = self.group.read_agent_status("mill")
+        mill.run_script("systemctl stop stackbond-agent")
+        channel = status["channels"][0]
+        self.assertEqual((status["profile"]["name"], channel["carrier"]), ("capped", "Northcell"))
+        self.assertEqual(channel["quota"]["quota_bytes"], 50e9)
+        self.assertGreaterEqual(channel["quota"]["used_bytes"], stored_bytes)
+
+    def check_api_retries(self) -> None:
+        """Expects that the stored token is valid, and that a request with a stored Idempotency-Key changes nothing."""
+        subscribers = self.group.run_ctl("subscriber list --all")
+        self.group.send_api_requests()
+        self.assertEqual(self.group.run_ctl("subscriber list --all"), subscribers)
+
     def check_reports(self) -> None:
         """Expects every row and value of the release. A later version may add keys."""
         for name, rows in self.group.read_reports().items():
             expected_rows = self.expected["reports"][name]
             self.assertEqual([{key: row[key] for key in expected_rows[0]} for row in rows], expected_rows, name)
         for command, expected_output in self.expected.get("outputs", {}).items():
-            output = self.group.run_ctl(command)
+            # Outages and data caps expire.
+            output = self.group.run_ctl(command, self.expected.get("unix_time_s"))
             self.assertTrue(contains_values(output, expected_output), f"{command}: {output} lacks {expected_output}")
 
     def check_bindings(self) -> None:

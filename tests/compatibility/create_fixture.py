@@ -10,6 +10,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 from stored_group import (BILLING_NAME, CORE_NAMES, GATEWAY_NAMES, INTERNET_ADDRESS, RADIUS_NAME, SITE_NAMES,
                           SUSPENDED_SITE_NAME, StoredGroup, wait_until)
@@ -47,13 +48,13 @@ cat > group.toml <<'END'
 version = 1
 published_address = "192.0.2.1:4700"
 subscriber_prefixes = ["100.64.0.0/16", "203.0.113.0/24", "2001:db8::/32"]
-private_prefixes = ["10.0.0.0/24"]
+private_prefixes = ["10.0.0.0/24", "fd00::/64"]
 gateway_settings = "threads = 2"
-bgp = { router_address = "10.0.0.254", router_as = 64601, host_as = 64600 }
+bgp = { router_address = "10.0.0.254", router_ipv6_address = "fd00::254", router_as = 64601, host_as = 64600 }
 hosts = [
-  { id = 1, name = "core-1", address = "10.0.0.1", roles = ["ledger", "server", "gateway"] },
-  { id = 2, name = "core-2", address = "10.0.0.2", roles = ["ledger", "server", "gateway"] },
-  { id = 3, name = "core-3", address = "10.0.0.3", roles = ["ledger", "server"] },
+  { id = 1, name = "core-1", address = "10.0.0.1", ipv6_address = "fd00::1", roles = ["ledger", "server", "gateway"] },
+  { id = 2, name = "core-2", address = "10.0.0.2", ipv6_address = "fd00::2", roles = ["ledger", "server", "gateway"] },
+  { id = 3, name = "core-3", address = "10.0.0.3", ipv6_address = "fd00::3", roles = ["ledger", "server"] },
 ]
 [radius]
 hosts = ["core-3"]
@@ -93,6 +94,22 @@ for site in farm mill; do
   stackbondctl subscriber config $site --interface wan0 --interface wan1 > $site/agent.toml
   scp -r $site $site:files
 done
+"""
+
+MANAGEMENT_SCRIPT = """
+cat > capped.toml <<'END'
+[[channels]]
+interface = "wan0"
+kind = "cellular"
+carrier = "Northcell"
+quota_gb = 50
+quota_reset_day = 17
+END
+stackbondctl profile set capped capped.toml
+stackbondctl subscriber set mill --profile capped --label region=south
+stackbondctl subscriber restrict rotating
+stackbondctl subscriber add reused --public-key "$(stackbondctl key generate reused.key)"
+stackbondctl api-token add monitoring --role read
 """
 
 QUARANTINE_SCRIPT = """
@@ -142,11 +159,29 @@ def restore_outdated_backup(group: StoredGroup) -> None:
     group.run_ctl("subscriber set renumbered --down-mbps 30")
 
 
+def manage_sites(group: StoredGroup) -> None:
+    """Leaves a profile with a data cap, API tokens, idempotency keys and a channel's outage."""
+    group.core.run_script(MANAGEMENT_SCRIPT)
+    (group.core.home / "api.token").write_text(group.run_ctl("api-token add billing --role provision")["token"])
+    group.send_api_requests()
+    group.core.run_script("""stackbondctl subscriber resume orchard
+                             stackbondctl subscriber add reused --public-key "$(stackbondctl key generate new.key)"
+                             systemctl stop stackbond-web""")
+    wait_until("mill has its profile", lambda: group.run_ctl("profile status capped")["profiles"][0]["applied"])
+    group.hosts["internet"].run_script("ip link set mill-wan1 down")
+    group.hosts["mill"].run_script(f"ping -c 1000 -i 0.01 -s 1400 {INTERNET_ADDRESS}")
+    group.hosts["internet"].run_script("ip link set mill-wan1 up")
+
+
 def run_group(group: StoredGroup) -> None:
     send_traffic(group)
     restore_outdated_backup(group)
+    manage_sites(group)
     send_traffic(group)
     group.run_ctl("history snapshot-usage")
+    group.run_ctl("history prune --retention-days 36500")
+    group.network.run_on_hosts(
+        CORE_NAMES, "timeout 60 sh -c 'until ls /var/lib/stackbond-ledger/usage/*; do sleep 1; done'")
     group.hosts[BILLING_NAME].run_script(COA_SCRIPT)
     group.run_ctl(f"subscriber suspend {SUSPENDED_SITE_NAME}")
     group.hosts[SUSPENDED_SITE_NAME].run_script(
@@ -155,6 +190,7 @@ def run_group(group: StoredGroup) -> None:
     # The sites lose power, so their bundles keep an owner and a session.
     group.network.run_on_hosts(SITE_NAMES + (SUSPENDED_SITE_NAME,), "systemctl kill stackbond-agent")
     group.core.run_script(QUARANTINE_SCRIPT)
+    wait_until("mill's outages are stored", lambda: len(group.run_ctl("show events mill")["events"]) > 1, 180)
     time.sleep(CHECKPOINT_DELAY_S)
     group.hosts[RADIUS_NAME].run_script("systemctl kill stackbond-radius")
 
@@ -162,15 +198,21 @@ def run_group(group: StoredGroup) -> None:
 def list_stored_commands(group: StoredGroup) -> list[str]:
     """Returns the commands that print the history, the usage snapshot, the settings and the RADIUS records."""
     subscribers = group.run_ctl("subscriber list")["subscribers"]
-    return ["history list", "history prune", "outage-policy show",
+    return ["history list", "history prune", "outage-policy show", "profile list", "profile show capped",
+            "api-token list", "subscriber usage --channels", "show events mill",
             *(f"address history {prefix}" for prefix in ("100.64.0.0/16", "203.0.113.0/24", "2001:db8::/32")),
             f"subscriber usage --to {group.core.run_script('date +%F').strip()}",
             *(f"radius show {row['name']}" for row in subscribers)]
 
 
 def store_group(group: StoredGroup, output_directory: Path) -> None:
-    expected = {"reports": group.read_reports(), "epochs": group.read_epochs(),
-                "outputs": {command: group.run_ctl(command) for command in list_stored_commands(group)}}
+    expected: dict[str, Any] = {
+        "unix_time_s": int(time.time()), "reports": group.read_reports(), "epochs": group.read_epochs(),
+        "outputs": {command: group.run_ctl(command) for command in list_stored_commands(group)}}
+    # Neither the row of an open outage nor the state of a data cap is stored.
+    del expected["outputs"]["subscriber usage --channels"]["channels"][0]["state"]
+    events = expected["outputs"]["show events mill"]["events"]
+    events[:] = [row for row in events if row["end"]]
     (output_directory / "expected.json").write_text(json.dumps(expected, indent=1) + "\n")
     (output_directory / "router.conf").write_text((group.router.home / "bird.conf").read_text())
     group.run_ctl("ledger backup ledger.backup")
@@ -179,7 +221,7 @@ def store_group(group: StoredGroup, output_directory: Path) -> None:
     group.network.run_on_hosts(CORE_NAMES, "systemctl kill stackbond-server")
     group.network.run_on_hosts(GATEWAY_NAMES, "systemctl kill stackbond-gateway")
     paths = {name: "etc/stackbond etc/bird/bird.conf var/lib/stackbond-ledger" for name in CORE_NAMES}
-    paths[group.core.name] += " root/{group.toml,group/secrets,*.backup,radius.secret,used.token,unused.token}"
+    paths[group.core.name] += " root/{group.toml,group/secrets,*.backup,radius.secret,*.token}"
     paths |= {name: "etc/stackbond var/lib/stackbond-agent" for name in SITE_NAMES + (SUSPENDED_SITE_NAME,)}
     paths[BILLING_NAME] = "etc/freeradius/3.0/{clients.conf,mods-config/files/authorize} root/radius.secret"
     for name, host_paths in paths.items():

@@ -20,6 +20,9 @@ BILLING_NAME = "core-4"
 INTERNET_ADDRESS = virtual_network.INTERNET_ADDRESS
 # By the key of the rows in the command's JSON.
 REPORT_COMMANDS = {"subscribers": "subscriber list --all", "pools": "pool list", "usage": "subscriber usage"}
+# Each has an Idempotency-Key, and a later command has undone it.
+API_REQUESTS = {"invoice-17": """--request PATCH --json '{"suspended": true}' $subscribers/orchard""",
+                "cancellation-4": "--request DELETE $subscribers/reused"}
 wait_until = virtual_network.wait_until
 
 
@@ -55,8 +58,21 @@ class StoredGroup:
         self.hosts[BILLING_NAME].run_script("systemctl start freeradius")
         self.hosts[RADIUS_NAME].run_script("systemctl start stackbond-radius")
 
-    def run_ctl(self, arguments: str) -> Any:
-        return json.loads(self.core.run_script(f"stackbondctl --json {arguments}"))
+    def run_ctl(self, arguments: str, unix_time_s: int | None = None) -> Any:
+        """`unix_time_s` sets the wall clock at the start of this command."""
+        clock = f"faketime --exclude-monotonic @{unix_time_s}" if unix_time_s else ""
+        return json.loads(self.core.run_script(f"{clock} stackbondctl --json {arguments}"))
+
+    def send_api_requests(self) -> None:
+        self.core.run_script("""systemctl start stackbond-web
+                                timeout 60 sh -c 'until curl --silent 127.0.0.1:4706; do sleep 0.2; done'""")
+        for key, arguments in API_REQUESTS.items():
+            self.core.run_script(f"""
+                subscribers=127.0.0.1:4706/v1/subscribers
+                curl --fail-with-body --oauth2-bearer "$(cat api.token)" -H 'Idempotency-Key: {key}' {arguments}""")
+
+    def read_agent_status(self, name: str) -> Any:
+        return json.loads(self.hosts[name].run_script("stackbond-agent status --json"))
 
     def start_gateways_and_servers(self) -> None:
         self.network.run_on_hosts(GATEWAY_NAMES, """

@@ -1,5 +1,7 @@
 // Servers and gateways of two releases with the same stream_version exchange these messages during a rolling upgrade.
 
+#include <map>
+
 #include "tests/compatibility/stored_message.h"
 #include "wire/trunk.h"
 
@@ -36,6 +38,22 @@ TEST(StreamFormat, KeepsTheHelloTheEncryptionAndTheKeyChange) {
   for (StoredStreamEndpoint* endpoint : {&client, &client, &server}) endpoint->stream.send_message(stream_packet);
   expect_stored_message("stream.connecting_side", client.output, stream_messages_path);
   expect_stored_message("stream.accepting_side", server.output, stream_messages_path);
+}
+
+// The other tests compare this build with today's files, in which a record that has grown keeps its line as NAME.0.4.0.
+TEST(StreamFormat, KeepsEveryMessageOfTheFirstReleaseOfItsVersion) {
+  const auto read_messages = [](const std::string& path) {
+    std::ifstream file(STACKBOND_SOURCE_DIRECTORY "/tests/compatibility/" + path);
+    std::map<std::string, std::string> messages;
+    for (std::string name, hex; file >> name >> hex;) messages[name] = hex;
+    return messages;
+  };
+  auto messages = read_messages("stream_records.txt");
+  messages.merge(read_messages(stream_messages_path));
+  const auto release_messages = read_messages("82f11e3b/messages.txt");
+  ASSERT_FALSE(release_messages.empty());
+  for (const auto& [name, hex] : release_messages)
+    EXPECT_EQ(messages[messages.contains(name + ".0.4.0") ? name + ".0.4.0" : name], hex) << name;
 }
 
 struct GrownFenced {
