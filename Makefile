@@ -145,7 +145,7 @@ check-sanitized:
 # The programs that the compatibility tests run beside this build's. They come from the repository's history.
 earlier-releases:
 	tools/install_packages.sh agent build releases
-	nice tools/build_release.sh eae0d1e all build/releases/eae0d1e $(JOBS)
+	for commit in eae0d1e 82f11e3b; do nice tools/build_release.sh $$commit all build/releases/$$commit $(JOBS) || exit; done
 	for commit in 15c68c6 91e54e1; do nice tools/build_release.sh $$commit agent build/releases/$$commit $(JOBS) || exit; done
 
 # check-release has built the packages that the installation tests use.
