@@ -8,6 +8,7 @@
 #include <set>
 
 #include "api/http_service.h"
+#include "ledger/keys.h"
 #include "operations/provisioning_commands.h"
 
 namespace stackbond::ctl {
@@ -43,8 +44,16 @@ void AuditFeed::follow_ledger() {
 }
 
 void AuditFeed::start_watch() {
-  context_ = create_context_();
+  std::unique_ptr<Context> context = create_context_();
+  restore_revision_ = context->ledger.read_keys({std::string(lineage_key)}).front().revision;
+  context_ = std::move(context);
   context_->store.start_watch(std::string(audit_prefix), std::bind_front(&AuditFeed::apply_update, this));
+}
+
+int64_t AuditFeed::get_order(const KeyValue& entry) const {
+  if (entry.revision > restore_revision_) return entry.revision;
+  provisioning::AuditRecord record;
+  return INT64_MIN + (record.ParseFromString(entry.value) ? std::max<int64_t>(record.time(), 0) : 0);
 }
 
 void AuditFeed::apply_update(const WatchUpdate& update) {
@@ -54,7 +63,7 @@ void AuditFeed::apply_update(const WatchUpdate& update) {
   for (const KeyValue& entry : update.entries) {
     std::string key = entry.key.substr(audit_prefix.size());
     if (entry.revision != 0) {
-      positions_.emplace(entry.revision, std::move(key));
+      positions_.emplace(get_order(entry), std::move(key));
     } else {
       pruned_keys.insert(std::move(key));
     }
@@ -81,7 +90,7 @@ Json AuditFeed::list_events(const std::string& previous_id, size_t max_count) {
   Json events = Json::array();
   for (const KeyValue& entry : context_->ledger.read_keys(keys)) {
     if (entry.revision == 0) continue;
-    const EventId id{cluster_id, {entry.revision, entry.key.substr(audit_prefix.size())}};
+    const EventId id{cluster_id, {get_order(entry), entry.key.substr(audit_prefix.size())}};
     events.emplace_back(Json{{"event_id", id.to_string()}})
         .update(describe_audit_record(parse_ledger_record<provisioning::AuditRecord>(entry)));
   }

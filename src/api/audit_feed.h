@@ -22,12 +22,17 @@ class AuditFeed {
 
  private:
   void start_watch();
+  // Returns the revision of `entry`. A restore writes the earlier records in the order of their keys, so for those it
+  // returns a negative number that rises with their time.
+  [[nodiscard]] int64_t get_order(const KeyValue& entry) const;
   void apply_update(const WatchUpdate& update);
 
   std::function<std::unique_ptr<Context>()> create_context_;
   std::timed_mutex mutex_;
-  // The revision and the key without audit_prefix.
-  absl::btree_set<std::pair<Revision, std::string>> positions_;
+  // The result of get_order(), and the key without audit_prefix.
+  absl::btree_set<std::pair<int64_t, std::string>> positions_;
+  // The revision at which the restore of this ledger ended, or 0.
+  Revision restore_revision_ = 0;
   bool is_loaded_ = false;
   std::unique_ptr<Context> context_;
 };

@@ -2,7 +2,9 @@
 
 #include <poll.h>
 
+#include <atomic>
 #include <csignal>
+#include <shared_mutex>
 
 #include "api/dispatcher.h"
 #include "api/page_relay.h"
@@ -24,6 +26,46 @@ AccessPolicy make_access_policy(const WebOptions& options) {
           is_loopback && !has_tls && options.token_file.empty(), is_loopback || has_tls};
 }
 
+// A restore creates another etcd cluster, for which no connection and no copy of the ledger is valid.
+class ReconnectingBackend {
+ public:
+  explicit ReconnectingBackend(const std::function<Context&()>& connect_to_group)
+      : connect_to_group_(connect_to_group) {}
+
+  // Thread-safe.
+  ApiResponse handle_request(const AccessPolicy& policy, const ApiRequest& request) {
+    std::shared_lock lock(mutex_, std::defer_lock);
+    if (!is_connected_ || !lock.try_lock())
+      return make_error_response(503, "the ledger has been restored, and is being read again");
+    return dispatch_request(*backend_, policy, request);
+  }
+
+  // Waits for the requests in progress.
+  void connect_backend() {
+    is_connected_ = false;
+    const std::lock_guard lock(mutex_);
+    backend_.reset();
+    backend_.emplace(connect_to_group_());
+    is_connected_ = true;
+  }
+
+  void follow_ledger() {
+    try {
+      backend_->follow_ledger();
+    } catch (const ClusterReplacedError&) {
+      print_to_standard_error("the ledger has been restored, and is read again\n");
+      connect_backend();
+    }
+  }
+
+ private:
+  const std::function<Context&()>& connect_to_group_;
+  // Keeps new requests from delaying connect_backend().
+  std::atomic<bool> is_connected_ = false;
+  std::shared_mutex mutex_;
+  std::optional<ApiBackend> backend_;
+};
+
 }  // namespace
 
 void run_web_service(const std::function<Context&()>& connect_to_group, const WebOptions& options,
@@ -32,18 +74,18 @@ void run_web_service(const std::function<Context&()>& connect_to_group, const We
   const bool is_relay = !options.api_url.empty();
   // OpenSSL writes to the relay's connections without MSG_NOSIGNAL.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
-  std::optional<ApiBackend> backend;
+  ReconnectingBackend backend(connect_to_group);
   HttpService service(
       options.address, options.tls,
       is_relay ? make_page_relay(options.api_url, options.api_ca_file)
-               : [&](const ApiRequest& request) { return dispatch_request(*backend, policy, request); });
-  if (!is_relay) backend.emplace(connect_to_group());
+               : [&](const ApiRequest& request) { return backend.handle_request(policy, request); });
+  if (!is_relay) backend.connect_backend();
   service.start();
   print_to_standard_error("serving {}://{}/\n", options.tls.certificate_file.empty() ? "http" : "https",
                           service.get_address().to_string());
   pollfd request{.fd = termination_descriptor, .events = POLLIN};
   while (poll(&request, 1, ledger_poll_interval_ms) <= 0) {
-    if (backend) backend->follow_ledger();
+    if (!is_relay) backend.follow_ledger();
   }
 }
 

@@ -16,7 +16,8 @@ struct WebOptions {
 };
 
 // Serves the API and the page until `termination_descriptor` is readable. It listens before it calls
-// `connect_to_group`, so the address is one of the caller's network namespace, and not of the configured one.
+// `connect_to_group`, so the address is one of the caller's network namespace, and not of the configured one. It
+// calls that function again after each restore of the ledger, and no longer uses the earlier result.
 void run_web_service(const std::function<Context&()>& connect_to_group, const WebOptions& options,
                      int termination_descriptor);
 

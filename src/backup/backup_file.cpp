@@ -79,6 +79,11 @@ void BackupWriter::commit_backup(std::chrono::sys_seconds creation_time, Revisio
   file_.commit_file();
 }
 
+void BackupWriter::commit_failure(const std::string& cause) {
+  block_.set_failure(cause);
+  commit_backup({}, 0);
+}
+
 void BackupWriter::write_block() {
   const std::string body = std::exchange(block_, {}).SerializeAsString();
   block_size_ = 0;
@@ -126,6 +131,8 @@ BackupSummary read_backup(const BackupSource& source, const EntryVisitor& visit_
       if (body.size() != size || !block_header.ends_with(checksum) || !block.ParseFromString(body))
         reject_damaged_backup(source);
     }
+    if (!block.failure().empty())
+      throw std::invalid_argument(fmt::format("{} has no keys: {}", source.name, block.failure()));
     offset += block_header_size + size;
     for (backup::Block::Entry& entry : *block.mutable_entries())
       visit_entry({std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.revision()});
@@ -133,6 +140,20 @@ BackupSummary read_backup(const BackupSource& source, const EntryVisitor& visit_
     if (!source.read_bytes(offset, 1).empty()) reject_damaged_backup(source);
     return summarize_backup(block, std::move(checksum));
   }
+}
+
+std::vector<KeyValue> read_group_keys(const BackupSource& source) {
+  struct EndOfGroup : std::exception {};
+  std::vector<KeyValue> entries;
+  try {
+    read_backup(source, [&](KeyValue entry) {
+      if (!entry.key.starts_with(group_prefix)) throw EndOfGroup();
+      entries.push_back(std::move(entry));
+    });
+  } catch (const EndOfGroup&) {
+    return entries;
+  }
+  return entries;
 }
 
 }  // namespace stackbond

@@ -37,6 +37,8 @@ class BackupWriter {
   void add_entry(KeyValue entry);
   // Replaces the file at `path` atomically.
   void commit_backup(std::chrono::sys_seconds creation_time, Revision revision);
+  // Instead of keys: read_backup() rejects the file, and states `cause`.
+  void commit_failure(const std::string& cause);
   [[nodiscard]] size_t get_key_count() const { return key_count_; }
 
  private:
@@ -62,5 +64,7 @@ BackupSource open_backup_file(const std::filesystem::path& path);
 // Reads a backup of any release. A key that has no revision of its own gets the backup's. Throws std::invalid_argument
 // if `source` is not a complete and unchanged backup; the entries that were visited until then are unchanged.
 BackupSummary read_backup(const BackupSource& source, const EntryVisitor& visit_entry);
+// Returns the keys under group_prefix, and reads no further block. Throws like read_backup().
+std::vector<KeyValue> read_group_keys(const BackupSource& source);
 
 }  // namespace stackbond

@@ -7,12 +7,10 @@
 #include "ledger/keys.h"
 #include "ledger/stamp.h"
 #include "provisioning/change_fence.h"
+#include "provisioning/provisioning_keys.h"
 
 namespace stackbond {
 namespace {
-
-// Every drain writes it, so that concurrent ones conflict, also with those of release 0.4.0, which lack the fence.
-constexpr std::string_view drain_lock_key = "/stackbond/v1/provisioning/drain_lock";
 
 struct Share {
   const ServerLoad* server = nullptr;

@@ -6,6 +6,7 @@
 #include "gateway/gateway_query.h"
 #include "ledger/fenced_records.h"
 #include "ledger/slow_host_guard.h"
+#include "wire/management_response.h"
 
 namespace stackbond {
 namespace {
@@ -336,7 +337,7 @@ class Gateway::Impl {
 
   void send_response(const GatewayQuery& query) {
     SecureStream* const stream = query.request ? acceptor_.find_stream(query.stream_id) : nullptr;
-    if (stream != nullptr) stream->send_message(view_bytes(query.response.SerializeAsString()));
+    if (stream != nullptr) send_management_response(query.response, *stream);
   }
 
   GatewayOptions options_;

@@ -112,7 +112,8 @@ void extend_query_response(ShardContext& context, std::map<ShardId, Shard>& shar
   if (!query.request) return context.capture.handle_stream_closed(query.stream_id);
   const management::Request& request = *query.request;
   if (request.has_record_request()) {
-    context.directory.get_settings().export_settings(*query.response.mutable_record_page());
+    if (!request.record_request().omits_settings())
+      context.directory.get_settings().export_settings(*query.response.mutable_record_page());
     extend_records(shards, request.record_request(), *query.response.mutable_record_page());
   }
   extend_status(context, shards, *query.response.mutable_gateway());

@@ -45,7 +45,7 @@ class RecordPageWriter {
   }
 
  private:
-  // A server may have each record twice, as coordinator and as owner, and a message holds 1 MiB.
+  // Bounds the time for which a page occupies the process.
   static constexpr uint32_t ids_per_page = 250;
 
   [[nodiscard]] uint64_t get_end_id() const { return uint64_t{first_id_} + ids_per_page; }

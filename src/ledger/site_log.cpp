@@ -98,6 +98,20 @@ void apply_observation(const SiteObservation& observation, WallTime now, SiteLog
   }
 }
 
+void erase_covered_outages(std::vector<ledger::SiteOutage>& outages) {
+  std::ranges::stable_sort(outages, {}, [](const ledger::SiteOutage& outage) {
+    return std::tuple(std::string_view(outage.interface()), outage.start_time(), ~outage.duration_s());
+  });
+  std::vector<ledger::SiteOutage> kept;
+  for (ledger::SiteOutage& outage : outages) {
+    const bool is_covered = !kept.empty() && kept.back().interface() == outage.interface() &&
+                            (kept.back().start_time() == outage.start_time() ||
+                             (kept.back().merged_count() > 0 && get_end_time(outage) <= get_end_time(kept.back())));
+    if (!is_covered) kept.push_back(std::move(outage));
+  }
+  outages = std::move(kept);
+}
+
 std::string make_outage_prefix(BundleId bundle_id) {
   return fmt::format("{}{}/", outage_prefix, to_underlying(bundle_id));
 }

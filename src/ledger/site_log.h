@@ -56,6 +56,9 @@ inline uint32_t get_end_time(const ledger::SiteOutage& outage) { return outage.s
 // Begins and ends outages. A site has at most 17 entries in 8 hours; beyond that, the closest ones are merged.
 void apply_observation(const SiteObservation& observation, WallTime now, SiteLogUpdate& update);
 
+// Keeps one of equal entries, and none that a merged entry of its channel includes. A restore can revive both kinds.
+void erase_covered_outages(std::vector<ledger::SiteOutage>& outages);
+
 std::string make_outage_prefix(BundleId bundle_id);
 // `chunk` must not be empty. Its key follows from its content.
 Transaction::Write make_chunk_write(BundleId bundle_id, const ledger::OutageChunk& chunk);

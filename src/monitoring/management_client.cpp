@@ -8,7 +8,7 @@
 
 #include "net/event_loop.h"
 #include "net/tcp_transport.h"
-#include "wire/secure_stream.h"
+#include "wire/management_response.h"
 
 namespace stackbond {
 namespace {
@@ -45,16 +45,20 @@ class ManagementConnection::Impl {
     const TimePoint deadline = read_monotonic_clock() + timeout_;
     wait_until([this] { return stream_.is_ready(); }, deadline);
     response_.reset();
-    stream_.send_message(view_bytes(request.SerializeAsString()));
+    const std::string bytes = request.SerializeAsString();
+    if (bytes.size() > max_stream_message_size) {
+      throw std::runtime_error(fmt::format("{}: a request of {} bytes exceeds the limit of {}", address_.to_string(),
+                                           bytes.size(), max_stream_message_size));
+    }
+    stream_.send_message(view_bytes(bytes));
     wait_until([this] { return response_.has_value(); }, deadline);
     return std::move(*response_);
   }
 
  private:
   void handle_data(ByteView data) {
-    const bool is_valid = stream_.handle_data(data, [this](ByteView message) {
-      return response_.emplace().ParseFromArray(message.data(), static_cast<int>(message.size()));
-    });
+    const bool is_valid =
+        stream_.handle_data(data, [this](ByteView message) { return reader_.handle_message(message, response_); });
     if (is_valid) return;
     response_.reset();
     error_ = stream_.get_peer_version() == stream_version
@@ -88,6 +92,7 @@ class ManagementConnection::Impl {
   EventLoop loop_;
   TcpTransport transport_;
   SecureStream stream_;
+  ManagementResponseReader reader_;
   std::optional<management::Response> response_;
   std::string error_;
 };

@@ -6,6 +6,8 @@
 #include <span>
 
 #include "ledger/provisioning.pb.h"
+#include "ledger/restore_keys.h"
+#include "provisioning/audited_commit.h"
 #include "provisioning/provisioning_keys.h"
 #include "provisioning/subscriber_change.h"
 
@@ -40,11 +42,11 @@ AddressAllocator::AddressAllocator(LedgerClient& client) : AddressAllocator(clie
 
 AddressAllocator::Inputs AddressAllocator::read_inputs(LedgerClient& client) {
   // The revision of pool_removal_key must precede the pools.
-  const std::vector<KeyValue> entries =
-      client.read_keys({std::string(pool_removal_key), std::string(allocation_cursors_key)});
-  return {
-      entries[0].revision, entries[1],
-      client.read_prefixes("", {std::string(member_prefix), std::string(gateway_prefix), std::string(pool_prefix)})};
+  const std::vector<KeyValue> entries = client.read_keys(
+      {std::string(pool_removal_key), std::string(allocation_cursors_key), std::string(withheld_addresses_key)});
+  return {entries[0].revision, entries[1],
+          client.read_prefixes("", {std::string(member_prefix), std::string(gateway_prefix), std::string(pool_prefix)}),
+          entries[2]};
 }
 
 AddressAllocator::AddressAllocator(LedgerClient& client, const Inputs& inputs)
@@ -67,6 +69,8 @@ AddressAllocator::AddressAllocator(LedgerClient& client, const Inputs& inputs)
       count_address(cursor->first, cursor->second->bound_count());
     }
   }
+  const auto withheld = parse_ledger_record<provisioning::WithheldAddresses>(inputs.withheld_addresses);
+  for (const auto& block : withheld.blocks()) withheld_blocks_[block.last_address()] = block;
   if (stored_cursors_.revision == 0) load_all_bindings();
 }
 
@@ -120,6 +124,12 @@ std::optional<AddressBinding> AddressAllocator::allocate_address(ShardId shard_i
   return std::nullopt;
 }
 
+bool AddressAllocator::is_withheld(uint32_t ipv4_address) const {
+  const auto block = withheld_blocks_.lower_bound(ipv4_address);
+  return block != withheld_blocks_.end() && ipv4_address >= block->second.first_address() &&
+         ipv4_address < block->second.first_offered_address();
+}
+
 const Pool* AddressAllocator::find_pool(uint32_t ipv4_address) const {
   const auto pool = std::ranges::find_if(
       pools_, [&](const Pool& candidate) { return PrefixRange(candidate.ipv4_prefix).contains(ipv4_address); });
@@ -148,6 +158,14 @@ bool AddressAllocator::rewind_cursors(const std::string& pool_name) {
 }
 
 std::optional<int64_t> AddressAllocator::find_release_time(const AddressBinding& binding) {
+  const uint32_t address = binding.addresses.ipv4_address;
+  const auto block = withheld_blocks_.lower_bound(address);
+  if (block == withheld_blocks_.end() || address < block->second.first_address()) return read_release_time(binding);
+  if (is_withheld(address) || read_release_time(binding) != 0) return std::nullopt;
+  return 0;
+}
+
+std::optional<int64_t> AddressAllocator::read_release_time(const AddressBinding& binding) {
   const uint32_t address = binding.addresses.ipv4_address;
   // A host may have joined the group with an address of an existing pool, or the plan may have dropped the pool.
   if (!group_prefixes_.is_usable(binding.addresses)) return std::nullopt;
@@ -362,6 +380,16 @@ void AddressAllocator::load_routes(const std::vector<std::string>& text_prefixes
     validate_routed_prefix(*prefix);
     routes_.emplace(*prefix, Route{*prefix, BundleId{parse_key_id(entry.value).value_or(0)}, describe_holder(entry)});
   }
+}
+
+// An empty value has a revision, by which a later restore ranks it.
+bool release_withheld_addresses(LedgerClient& client) {
+  const KeyValue entry = client.read_keys({std::string(withheld_addresses_key)}).front();
+  if (entry.value.empty()) return false;
+  Transaction transaction = make_replacement(entry, "");
+  transaction.writes.push_back(make_audit_write(pool_subject, "confirm restore", {}, client.create_stamp()));
+  commit_audited_transactions(client, {transaction});
+  return true;
 }
 
 }  // namespace stackbond

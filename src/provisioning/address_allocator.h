@@ -40,6 +40,10 @@ class AddressAllocator {
   // Returns a free address of the shard with the fewest bindings, or nothing if the pools that offer them
   // for `pool_name` are full. Unless `shard_id` is 0, the address is portable or belongs to that shard.
   std::optional<AddressBinding> allocate_address(ShardId shard_id, const std::string& pool_name = {});
+  // Returns whether an incomplete restore keeps allocate_address() from returning some free addresses.
+  [[nodiscard]] bool has_withheld_addresses() const { return !withheld_blocks_.empty(); }
+  // Returns whether `ipv4_address` is below those that its block offers after an incomplete restore.
+  [[nodiscard]] bool is_withheld(uint32_t ipv4_address) const;
   // Returns null if no pool has the address.
   [[nodiscard]] const Pool* find_pool(uint32_t ipv4_address) const;
   [[nodiscard]] bool has_pool(const std::string& pool_name) const;
@@ -65,6 +69,7 @@ class AddressAllocator {
     KeyValue cursors;
     // The members, the gateways and the pools.
     std::vector<KeyValue> entries;
+    KeyValue withheld_addresses;
   };
 
   struct Route {
@@ -97,8 +102,10 @@ class AddressAllocator {
   // Restarts the search among the half of the free addresses that were freed first. Returns false if none is free.
   bool rewind_cursors(const std::string& pool_name);
   std::vector<std::reference_wrapper<Block>> select_blocks(const std::string& pool_name);
-  // Returns the time of the address's latest event, 0 if it has none, and nothing unless the address is free.
+  // Like read_release_time(), but returns nothing for a withheld address.
   std::optional<int64_t> find_release_time(const AddressBinding& binding);
+  // Returns the time of the address's latest event, 0 if it has none, and nothing unless the address is free.
+  std::optional<int64_t> read_release_time(const AddressBinding& binding);
   // Reads the history of the /24 network of `ipv4_address`.
   void load_event_times(uint32_t ipv4_address);
   void load_network(uint32_t ipv4_address);
@@ -120,6 +127,8 @@ class AddressAllocator {
   absl::flat_hash_map<ShardId, uint32_t> shard_bound_counts_;
   uint64_t total_bound_count_ = 0;
   KeyValue stored_cursors_;
+  // By their last address.
+  std::map<uint32_t, provisioning::WithheldAddresses::Block> withheld_blocks_;
   // The holder of each address that was read or proposed.
   absl::flat_hash_map<uint32_t, std::string> bound_addresses_;
   std::map<PrefixRange, Route> routes_;
@@ -138,5 +147,8 @@ class AddressAllocator {
   // By the upper 24 bits of the addresses whose history was read, the time of each address's latest event.
   absl::flat_hash_map<uint32_t, absl::flat_hash_map<uint32_t, int64_t>> event_times_;
 };
+
+// Ends the withholding of addresses after an incomplete restore. Returns false if none is withheld.
+bool release_withheld_addresses(LedgerClient& client);
 
 }  // namespace stackbond

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "base/host_prefix.h"
+#include "ledger/restore_keys.h"
 #include "ledger/site_log.h"
 #include "provisioning/address_pools.h"
 #include "provisioning/audited_commit.h"
@@ -203,7 +204,9 @@ std::optional<WallTime> advance_retention(LedgerClient& client, std::optional<ui
                                           bool is_time_confirmed) {
   constexpr std::chrono::days max_unconfirmed_step{7};
   while (true) {
-    const KeyValue entry = client.read_keys({std::string(history_retention_key)}).front();
+    const std::vector<KeyValue> entries =
+        client.read_keys({std::string(history_retention_key), std::string(retention_setting_key)});
+    const KeyValue& entry = entries.front();
     auto retention = parse_ledger_record<provisioning::HistoryRetention>(entry);
     const ChangeStamp stamp = client.create_stamp();
     Transaction transaction{{{entry.key, entry.revision}}};
@@ -212,6 +215,12 @@ std::optional<WallTime> advance_retention(LedgerClient& client, std::optional<ui
       transaction.writes.push_back(
           make_audit_write(retention_subject, "set retention", {fmt::format("days={}", *day_count)}, stamp));
     }
+    // An earlier release changes only the first key.
+    const KeyValue& setting = entries.back();
+    provisioning::HistoryRetention chosen;
+    chosen.set_day_count(retention.day_count());
+    if ((day_count || setting.revision != 0) && setting.value != chosen.SerializeAsString())
+      transaction.writes.push_back({setting.key, chosen.SerializeAsString()});
     const WallTime horizon =
         std::chrono::floor<std::chrono::days>(now) -
         std::chrono::days(retention.day_count() != 0 ? retention.day_count() : default_retention_day_count);

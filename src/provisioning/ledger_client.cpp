@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "ledger/etcd/etcd_store.h"
+#include "ledger/etcd/transaction_batch.h"
 #include "ledger/keys.h"
 
 namespace stackbond {
@@ -116,6 +117,14 @@ std::vector<TransactionResult> LedgerClient::commit_transactions(const std::vect
     std::vector<TransactionResult> results;
     size_t pending_count = 0;
   };
+  if (const auto oversized = std::ranges::find_if_not(transactions, etcd::fits_in_batch);
+      oversized != transactions.end()) {
+    throw std::runtime_error(fmt::format(
+        "a transaction with {} conditions and {} writes{} exceeds the ledger's limits of {} operations and {} bytes",
+        oversized->conditions.size(), oversized->writes.size(),
+        oversized->writes.empty() ? "" : ", first to " + oversized->writes.front().key + ",",
+        etcd::max_operation_count - 1, etcd::max_batch_size));
+  }
   // Shared, because callbacks may run after a timeout has ended this call.
   const auto progress = std::make_shared<Progress>(Progress{std::vector<TransactionResult>(transactions.size())});
   for (size_t index = 0; index < transactions.size(); ++index) {

@@ -16,6 +16,8 @@ namespace stackbond {
 inline constexpr std::string_view last_id_key = "/stackbond/v1/provisioning/last_id";
 // Only its revision matters; see take_route_lock().
 inline constexpr std::string_view route_lock_key = "/stackbond/v1/provisioning/route_lock";
+// Every drain writes it, so that concurrent ones conflict, also with those of release 0.4.0, which lack the fence.
+inline constexpr std::string_view drain_lock_key = "/stackbond/v1/provisioning/drain_lock";
 // Exists while an import writes; see ImportLock.
 inline constexpr std::string_view import_lock_key = "/stackbond/v1/provisioning/import_lock";
 // Only its revision matters; see AddressAllocator::make_pool_condition().

@@ -105,6 +105,7 @@ void RecordEditor::apply_fixed_address(AddressAllocator& allocator) {
         text, to_underlying(binding.shard_id), change_.name, record_.gateway_id()));
   }
   allocator.get_group_prefixes().reject_unusable(binding.addresses);
+  if (id_ == BundleId{} && allocator.is_withheld(*change_.ipv4_address)) record_.set_is_readded(true);
   if (!take_from_quarantine(text)) {
     allocator.reserve_address(*change_.ipv4_address, change_.name);
     new_bindings_.push_back(text);
@@ -127,6 +128,13 @@ void RecordEditor::apply_other_bindings(AddressAllocator& allocator) {
 void RecordEditor::apply_free_address(AddressAllocator& allocator) {
   const auto binding =
       allocator.allocate_address(static_cast<ShardId>(record_.gateway_id()), change_.pool.value_or(""));
+  if (!binding && (id_ == BundleId{} || change_.pool) && allocator.has_withheld_addresses()) {
+    throw std::runtime_error(
+        fmt::format("no address is free for subscriber {}, apart from those that the subscribers whom a restore has "
+                    "lost may have: add "
+                    "them again with --address, and then run `ledger confirm-restore`",
+                    change_.name));
+  }
   if (!binding && change_.pool) {
     throw std::runtime_error(
         fmt::format("the pool {} is disabled or has no free address for subscriber {}", *change_.pool, change_.name));

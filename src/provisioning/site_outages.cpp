@@ -24,11 +24,13 @@ std::vector<ListedOutage> read_site_outages(LedgerClient& client, BundleId id, W
   add_open_outage("", log.offline_time(), 0);
   for (const ledger::ChannelRecord& channel : log.channels())
     add_open_outage(channel.interface(), channel.outage_start_time(), channel.failure());
-  for (const ledger::SiteOutage& outage : log.outages()) add_outage(outage, /*is_open=*/false);
+  std::vector<ledger::SiteOutage> ended_outages(log.outages().begin(), log.outages().end());
   for (const KeyValue& entry : client.read_prefix(make_outage_prefix(id))) {
     const auto chunk = parse_ledger_record<ledger::OutageChunk>(entry);
-    for (const ledger::SiteOutage& outage : chunk.outages()) add_outage(outage, /*is_open=*/false);
+    ended_outages.insert(ended_outages.end(), chunk.outages().begin(), chunk.outages().end());
   }
+  erase_covered_outages(ended_outages);
+  for (const ledger::SiteOutage& outage : ended_outages) add_outage(outage, /*is_open=*/false);
   std::vector<ListedOutage> list;
   list.reserve(outages.size());
   for (auto& [key, outage] : outages) list.push_back(std::move(outage));

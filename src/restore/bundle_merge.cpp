@@ -8,6 +8,7 @@
 #include "provisioning/record_editor.h"
 #include "provisioning/subscriber_stamps.h"
 #include "restore/legacy_stamps.h"
+#include "restore/site_record_merge.h"
 
 namespace stackbond {
 namespace {
@@ -163,15 +164,21 @@ MergedBundle merge_bundle_copies(BundleId id, const std::vector<BundleCopy>& cop
   MergedBundle merged{.id = id};
   ledger::BundleRecord& record = merged.record;
   const ParsedCopy* base = nullptr;
+  std::vector<WholeRecordCopy> whole_copies;
   uint32_t highest_epoch = 0;
   uint32_t shard_id = 0;
   for (const ParsedCopy& parsed : parsed_copies) {
-    if (parsed.is_whole()) base = &parsed;
+    if (parsed.is_whole()) {
+      base = &parsed;
+      whole_copies.push_back({parsed.copy->generation, &parsed.record});
+    }
     if (parsed.copy->kind == BundleCopy::Kind::ledger) merged.history_record = parsed.copy->record;
     if (parsed.record.gateway_id() != 0) shard_id = parsed.record.gateway_id();
+    merged.generation = parsed.copy->generation;
     highest_epoch = std::max(highest_epoch, parsed.record.epoch());
   }
   if (base != nullptr) record = base->record;
+  merge_site_records(whole_copies, record);
   record.clear_stamps();
   record.set_gateway_id(shard_id);
   ledger::Stamp lowest_stamp;

@@ -14,6 +14,8 @@ struct MergedBundle {
   std::string history_record;
   // The generation and the revision at which a copy had the routed prefixes of a CoA, which has no stamp.
   ledger::Stamp coa_stamp;
+  // That of the latest copy.
+  uint64_t generation = 0;
 };
 
 // Returns the latest whole copy, with the value of each setting from the copy that has the highest stamp for it. Like

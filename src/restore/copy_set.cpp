@@ -4,7 +4,8 @@
 
 #include "ledger/keys.h"
 #include "provisioning/ledger_client.h"
-#include "provisioning/provisioning_keys.h"
+#include "restore/key_rules.h"
+#include "restore/ledger_identity.h"
 
 namespace stackbond {
 namespace {
@@ -21,26 +22,26 @@ void add_bundle_copy(BundleCopy copy, std::vector<BundleCopy>& copies) {
 
 }  // namespace
 
+std::string_view GroupCopy::get_value(std::string_view key) const {
+  const auto entry = entries.find(std::string(key));
+  return entry == entries.end() ? std::string_view() : entry->second.value;
+}
+
 ledger::LineageRecord GroupCopy::parse_lineage() const {
   const auto entry = entries.find(std::string(lineage_key));
   return entry == entries.end() ? ledger::LineageRecord() : parse_ledger_record<ledger::LineageRecord>(entry->second);
 }
 
 GroupCopy make_group_copy(const management::CachedSettings& settings) {
-  GroupCopy copy{.revision = settings.group_revision()};
+  GroupCopy copy{.revision = settings.group_revision(), .source = GroupCopy::Source::process};
   for (const auto& [key, entry] : settings.entries()) copy.entries[key] = {key, entry.value(), entry.revision()};
   copy.generation = copy.parse_lineage().generation();
   return copy;
 }
 
-bool is_merged_key(std::string_view key) {
-  return key == last_id_key || key == history_retention_key ||
-         std::ranges::any_of(
-             std::array{bundle_prefix, account_chunk_prefix, group_prefix, pool_prefix, usage_snapshot_prefix},
-             [key](std::string_view prefix) { return key.starts_with(prefix); });
-}
-
 void CopySet::add_ledger_entry(KeyValue entry, GroupCopy& source) {
+  if (find_key_rule(entry.key) != KeyRule::merge) return;
+  if (!entry.key.starts_with(group_prefix) && is_foreign_copy(groups.front(), source)) return;
   if (entry.key.starts_with(bundle_prefix)) {
     const std::optional<uint32_t> id = parse_key_id(entry.key);
     if (!id) throw std::runtime_error("ledger key " + entry.key + " ends with no identifier");
@@ -48,7 +49,7 @@ void CopySet::add_ledger_entry(KeyValue entry, GroupCopy& source) {
                     bundles[BundleId{*id}]);
   } else if (entry.key.starts_with(account_chunk_prefix)) {
     accounts.add_chunk(entry);
-  } else if (is_merged_key(entry.key)) {
+  } else {
     if (entry.key == lineage_key) source.generation = parse_ledger_record<ledger::LineageRecord>(entry).generation();
     source.entries[entry.key] = entry;
   }

@@ -16,6 +16,8 @@ namespace stackbond {
 
 // One source's keys of the group: servers, gateways, shards, drains, policies, pools, tombstones and the lineage.
 struct GroupCopy {
+  enum class Source : uint8_t { backup, member, process };
+
   std::map<std::string, KeyValue> entries;
   // That of the lineage.
   uint64_t generation = 0;
@@ -23,8 +25,13 @@ struct GroupCopy {
   Revision revision = 0;
   // A backup of release 0.3.0 or an earlier one.
   bool is_legacy = false;
+  Source source = Source::backup;
+  // For messages.
+  std::string name;
 
-  // Throws std::runtime_error if the record is malformed.
+  // Returns the value of `key`, which is empty if this copy lacks it.
+  [[nodiscard]] std::string_view get_value(std::string_view key) const;
+  // Omits the stamps under lineage_page_prefix. Throws std::runtime_error if the record is malformed.
   [[nodiscard]] ledger::LineageRecord parse_lineage() const;
 };
 
@@ -50,12 +57,13 @@ struct BundleCopy {
 
 // The result of a restore does not depend on the order in which sources are added.
 struct CopySet {
-  // Adds a key of a backup or of a member to this set or to `source`. The lineage must precede the subscribers.
-  // Ignores a key that is copied instead of merged; see key_transfer.h.
+  // Adds a key of a backup or of a member to this set or to `source`. The keys under group_prefix must come first.
+  // Ignores a key that is not merged (key_rules.h), and the other keys of a source that is not of the backup's ledger.
   void add_ledger_entry(KeyValue entry, GroupCopy& source);
   // `generation` is that of the process.
   void add_cached_record(const management::CachedRecord& cached, uint64_t generation);
 
+  // The backup first.
   std::vector<GroupCopy> groups;
   // Equal copies of one generation are stored once.
   std::map<BundleId, std::vector<BundleCopy>> bundles;
@@ -63,8 +71,5 @@ struct CopySet {
   // The subscribers of the backup, in ascending order.
   std::vector<BundleId> backup_ids;
 };
-
-// Returns whether CopySet::add_ledger_entry() takes `key`.
-bool is_merged_key(std::string_view key);
 
 }  // namespace stackbond

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ledger/keys.h"
+#include "ledger/restore_keys.h"
 #include "ledger/stamp.h"
 #include "provisioning/ledger_client.h"
 #include "provisioning/prefix_range.h"
@@ -12,6 +13,9 @@
 
 namespace stackbond {
 namespace {
+
+// Tombstones have no limit, unlike a value of the ledger.
+constexpr size_t max_lineage_stamp_count = 500;
 
 std::string get_pool_setting_name(const ledger::PoolRecord& pool) {
   const std::string name = std::string(pool_prefix) + pool.ipv4_prefix();
@@ -35,7 +39,8 @@ std::optional<std::string> find_setting_name(const KeyValue& entry) {
   if (key.starts_with(tombstone_prefix)) return std::string(ledger_prefix) + key.substr(tombstone_prefix.size());
   if (key.starts_with(pool_prefix)) return get_pool_setting_name(parse_ledger_record<ledger::PoolRecord>(entry));
   if (key == history_retention_key) return key;
-  const bool is_transient = key == lineage_key || key == rebalance_key || key.starts_with(shard_prefix);
+  const bool is_transient = key == lineage_key || key == rebalance_key || key.starts_with(shard_prefix) ||
+                            key.starts_with(lineage_page_prefix);
   return key.starts_with(group_prefix) && !is_transient ? std::optional(key) : std::nullopt;
 }
 
@@ -51,7 +56,12 @@ void merge_group_setting(const std::string& name, GroupSetting copy, GroupSettin
 }
 
 void merge_group_copy(const GroupCopy& copy, GroupSettings& settings) {
-  const ledger::LineageRecord lineage = copy.parse_lineage();
+  ledger::LineageRecord lineage = copy.parse_lineage();
+  for (const auto& [key, entry] : copy.entries) {
+    if (!key.starts_with(lineage_page_prefix)) continue;
+    const auto page = parse_ledger_record<ledger::LineageRecord>(entry);
+    lineage.mutable_stamps()->insert(page.stamps().begin(), page.stamps().end());
+  }
   const Revision restore_revision = copy.generation == 0 ? 0 : copy.entries.at(std::string(lineage_key)).revision;
   for (const auto& [key, entry] : copy.entries) {
     const std::optional<std::string> name = find_setting_name(entry);
@@ -105,6 +115,16 @@ void remove_overlapping_pools(GroupSettings& settings, std::vector<std::string>&
   }
 }
 
+void apply_retention_setting(GroupSettings& settings) {
+  const auto chosen = settings.find(std::string(retention_setting_key));
+  if (chosen == settings.end()) return;
+  const auto [entry, is_new] = settings.try_emplace(std::string(history_retention_key), chosen->second);
+  auto retention = parse_ledger_record<provisioning::HistoryRetention>({entry->first, entry->second.value});
+  retention.set_day_count(
+      parse_ledger_record<provisioning::HistoryRetention>({chosen->first, chosen->second.value}).day_count());
+  entry->second.value = retention.SerializeAsString();
+}
+
 }  // namespace
 
 GroupSettings merge_group_settings(const std::vector<GroupCopy>& copies, std::vector<std::string>& warnings) {
@@ -114,6 +134,7 @@ GroupSettings merge_group_settings(const std::vector<GroupCopy>& copies, std::ve
     if (copy.is_legacy) merge_legacy_deletions(copy, copies, settings);
   }
   remove_overlapping_pools(settings, warnings);
+  apply_retention_setting(settings);
   return settings;
 }
 
@@ -129,14 +150,19 @@ std::vector<ledger::PoolRecord> list_merged_pools(const GroupSettings& settings)
 void write_group_settings(const GroupSettings& settings, const EntryVisitor& write_entry,
                           ledger::LineageRecord& lineage) {
   std::vector<const GroupSetting*> pools;
+  std::vector<ledger::LineageRecord> pages(1);
   for (const auto& [name, setting] : settings) {
-    (*lineage.mutable_stamps())[name] = setting.stamp;
+    if (pages.back().stamps().size() == max_lineage_stamp_count) pages.emplace_back();
+    (*pages.back().mutable_stamps())[name] = setting.stamp;
     if (name.starts_with(pool_prefix)) {
       pools.push_back(&setting);
     } else {
       write_entry({setting.is_deleted ? make_tombstone({name}).key : name, setting.value});
     }
   }
+  *lineage.mutable_stamps() = pages.front().stamps();
+  for (size_t index = 1; index < pages.size(); ++index)
+    write_entry({fmt::format("{}{}", lineage_page_prefix, index), pages[index].SerializeAsString()});
   // The pools' keys are consecutive, in the order of their creation.
   std::ranges::stable_sort(pools, {}, [](const GroupSetting* pool) { return get_rank(pool->stamp); });
   for (size_t index = 0; index < pools.size(); ++index)

@@ -24,7 +24,7 @@ GroupSettings merge_group_settings(const std::vector<GroupCopy>& copies, std::ve
 // Returns the pools that are not removed.
 std::vector<ledger::PoolRecord> list_merged_pools(const GroupSettings& settings);
 
-// Visits the keys and the tombstones of `settings`, and adds their stamps to `lineage`.
+// Visits the keys and the tombstones of `settings`, and adds their stamps to `lineage` or visits them as its pages.
 void write_group_settings(const GroupSettings& settings, const EntryVisitor& write_entry,
                           ledger::LineageRecord& lineage);
 

@@ -4,6 +4,7 @@
 
 #include "ledger/keys.h"
 #include "provisioning/ledger_client.h"
+#include "restore/ledger_identity.h"
 
 namespace stackbond {
 namespace {
@@ -39,6 +40,7 @@ void read_pages(const RequestSender& send_request, uint32_t first_bundle_id,
     management::Response response = send_request(request);
     first_bundle_id = response.record_page().next_bundle_id();
     handle_page(response);
+    request.mutable_record_request()->set_omits_settings(true);
   } while (first_bundle_id != 0);
 }
 
@@ -113,8 +115,11 @@ class Survey {
     for (const std::string& peer_address : page.peer_addresses()) add_address(peer_address, true);
     if (!page.has_settings()) return 0;
     has_member_list_ = true;
-    add_processes(copies_.groups.emplace_back(make_group_copy(page.settings())));
-    return copies_.groups.back().generation;
+    GroupCopy& copy = copies_.groups.emplace_back(make_group_copy(page.settings()));
+    copy.name = "the process at " + address.to_string();
+    check_process_ledger(copies_.groups.front(), copy);
+    add_processes(copy);
+    return copy.generation;
   }
 
   void record_shards(const SocketAddress& address, const management::GatewayStatus& gateway) {
@@ -177,9 +182,10 @@ GroupState survey_group(const SurveyOptions& options, CopySet& copies) {
   return Survey(options, 0, copies).query_processes();
 }
 
-void check_group_reachable(const std::vector<GroupCopy>& copies, const SurveyOptions& options) {
-  CopySet unused_copies{.groups = copies};
-  Survey(options, UINT32_MAX, unused_copies).query_processes();
+std::vector<GroupCopy> check_group_reachable(const std::vector<GroupCopy>& copies, const SurveyOptions& options) {
+  CopySet all_copies{.groups = copies};
+  Survey(options, UINT32_MAX, all_copies).query_processes();
+  return std::move(all_copies.groups);
 }
 
 void survey_accounts(const std::set<SocketAddress>& addresses, const SurveyOptions& options, AccountMerge& accounts) {

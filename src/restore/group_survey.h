@@ -18,10 +18,11 @@ struct SurveyOptions {
 };
 
 // Adds to `copies` those of every server and gateway that one of `copies` or of those processes knows. Throws
-// std::runtime_error if one does not answer and is not among the stopped hosts.
+// std::runtime_error if one does not answer and is not among the stopped hosts, and std::invalid_argument if one uses
+// another ledger.
 GroupState survey_group(const SurveyOptions& options, CopySet& copies);
-// Throws as survey_group() does, but reads no records.
-void check_group_reachable(const std::vector<GroupCopy>& copies, const SurveyOptions& options);
+// Throws as survey_group() does, but reads no records. Returns `copies` and those of the processes.
+std::vector<GroupCopy> check_group_reachable(const std::vector<GroupCopy>& copies, const SurveyOptions& options);
 // Adds the counters of the gateways at `addresses` to `accounts`, as far as they answer.
 void survey_accounts(const std::set<SocketAddress>& addresses, const SurveyOptions& options, AccountMerge& accounts);
 

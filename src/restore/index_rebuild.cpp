@@ -64,6 +64,39 @@ class BindingIndex {
   Holders routes_;
 };
 
+// Returns whether the operator has added `later` only because a restore had lost `original`, and nothing has used it
+// since. The site still has the identifier of `original`.
+bool is_unused_duplicate(const ledger::BundleRecord& later, const MergedBundle& original) {
+  const ledger::Stamp& creation = *find_stamp(later, Setting::name);
+  const auto is_unchanged = [&](Setting setting) {
+    return get_rank(*find_stamp(later, setting)) == get_rank(creation);
+  };
+  const ledger::BundleRecord& record = original.record;
+  return original.generation < creation.generation() && !record.is_removed() &&
+         record.ipv4_address() == later.ipv4_address() &&
+         (later.public_key().empty() || later.public_key() == record.public_key()) && !later.has_session() &&
+         !is_disabled(later) && !later.is_restricted() && std::ranges::all_of(all_settings, is_unchanged);
+}
+
+// The new name keeps a later restore from taking the duplicate for the name's next subscriber.
+void remove_unused_duplicates(std::span<MergedBundle> bundles, std::vector<std::string>& warnings) {
+  absl::flat_hash_map<std::string, MergedBundle*> readded_bundles;
+  for (MergedBundle& bundle : bundles) {
+    if (bundle.record.is_readded()) readded_bundles[bundle.record.name()] = &bundle;
+  }
+  for (const MergedBundle& original : bundles) {
+    const auto later = readded_bundles.find(original.record.name());
+    if (later == readded_bundles.end() || !is_unused_duplicate(later->second->record, original)) continue;
+    ledger::BundleRecord& record = later->second->record;
+    record.set_name(fmt::format("duplicate-{}", to_underlying(later->second->id)));
+    mark_removed(record);
+    for (const Setting setting : {Setting::name, Setting::removal}) stamp_completion(record, setting, setting);
+    warnings.push_back(
+        fmt::format("subscriber {} has its former id and settings again, and its replacement is removed as {}",
+                    original.record.name(), record.name()));
+  }
+}
+
 // A name is reused only after a removal, and always with a higher identifier.
 void rebuild_names(std::span<MergedBundle> bundles, const EntryVisitor& write_entry,
                    std::vector<std::string>& warnings) {
@@ -165,6 +198,7 @@ void claim_prefixes(MergedBundle& bundle, BindingIndex& index, std::vector<std::
 
 void rebuild_indexes(std::span<MergedBundle> bundles, const std::vector<ledger::PoolRecord>& pools,
                      const EntryVisitor& write_entry, std::vector<std::string>& warnings) {
+  remove_unused_duplicates(bundles, warnings);
   rebuild_names(bundles, write_entry, warnings);
   BindingIndex index(pools);
   for (MergedBundle* bundle : sort_by_claim(bundles, Setting::routed_prefixes))

@@ -9,8 +9,9 @@
 namespace stackbond {
 
 // Visits the keys of the indexes. The copies of different subscribers can contradict each other. A name then belongs to
-// the highest identifier, and any other subscriber with it is removed. A binding belongs to the claim with the highest
-// stamp, and any other subscriber loses it. Each such change adds to `warnings`.
+// the highest identifier, unless that only replaces a lost subscriber, and any other subscriber with it is removed. A
+// binding belongs to the claim with the highest stamp, and any other subscriber loses it. Each such change adds to
+// `warnings`.
 void rebuild_indexes(std::span<MergedBundle> bundles, const std::vector<ledger::PoolRecord>& pools,
                      const EntryVisitor& write_entry, std::vector<std::string>& warnings);
 

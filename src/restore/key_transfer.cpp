@@ -4,31 +4,17 @@
 
 #include <algorithm>
 
-#include "ledger/shard_notice.h"
-#include "ledger/site_log.h"
-#include "provisioning/commit_window.h"
-#include "provisioning/provisioning_keys.h"
-#include "provisioning/radius_records.h"
+#include "provisioning/ledger_client.h"
+#include "restore/key_rules.h"
 #include "supervisor/member_client.h"
 
 namespace stackbond {
-namespace {
-
-bool has_any_prefix(std::string_view key, std::initializer_list<std::string_view> prefixes) {
-  return std::ranges::any_of(prefixes, [key](std::string_view prefix) { return key.starts_with(prefix); });
-}
-
-bool is_dropped_key(std::string_view key) {
-  return key == allocation_cursors_key || key == import_lock_key ||
-         has_any_prefix(key, {name_prefix, address_prefix, route_prefix, notice_prefix, radius::accounting_prefix});
-}
-
-}  // namespace
 
 KeyTransfer::KeyTransfer(const std::vector<GroupCopy>& copies, UsageArchive& archive, EntryVisitor write_entry)
     : archive_(archive), write_entry_(std::move(write_entry)) {
   std::map<std::string, std::pair<uint64_t, Revision>> versions;
   for (size_t index = 0; index < copies.size(); ++index) {
+    source_indexes_.push_back(index);
     for (const auto& [key, entry] : copies[index].entries) {
       if (!key.starts_with(usage_snapshot_prefix)) continue;
       const auto record = parse_ledger_record<provisioning::UsageSnapshot>(entry);
@@ -39,10 +25,13 @@ KeyTransfer::KeyTransfer(const std::vector<GroupCopy>& copies, UsageArchive& arc
       snapshots_[date] = {index, record};
     }
   }
+  std::ranges::stable_sort(source_indexes_, std::greater(),
+                           [&](size_t index) { return std::pair(copies[index].generation, copies[index].revision); });
 }
 
 void KeyTransfer::transfer_entry(size_t source_index, KeyValue entry) {
   const std::string& key = entry.key;
+  const KeyRule rule = find_key_rule(key).value_or(KeyRule::copy);
   if (key.starts_with(usage_chunk_prefix)) {
     const std::string date = key.substr(usage_chunk_prefix.size(), key.rfind('/') - usage_chunk_prefix.size());
     const auto snapshot = snapshots_.find(date);
@@ -56,13 +45,9 @@ void KeyTransfer::transfer_entry(size_t source_index, KeyValue entry) {
     for (auto& [date, snapshot] : snapshots_) {
       if (snapshot.record.file_name() == key.substr(usage_file_prefix.size())) store_snapshot(snapshot, entry.value);
     }
-  } else if (has_any_prefix(key, {binding_history_prefix, audit_prefix, outage_prefix, request_prefix,
-                                  open_window_prefix, closed_window_prefix})) {
-    write_entry_(std::move(entry));
-  } else if (key.starts_with(supervisor::make_admission_key(""))) {
-    // A member may have been removed since its admission. Those of the new cluster need none.
+  } else if (rule == KeyRule::revoke) {
     write_entry_({key, std::string(supervisor::removed_value)});
-  } else if (source_index == 0 && !is_merged_key(key) && !is_dropped_key(key)) {
+  } else if (rule == KeyRule::copy) {
     write_entry_(std::move(entry));
   }
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 // The keys that a restore copies one by one instead of merging them in memory: the history, which only grows, the usage
-// snapshots, and the backup's remaining keys.
+// snapshots, and the others of KeyRule::copy.
 
 #include "backup/usage_archive.h"
 #include "ledger/history_records.h"
@@ -14,8 +14,10 @@ class KeyTransfer {
   // `copies` are those of the backup and the members. `write_entry` must ignore a key that it has had before.
   KeyTransfer(const std::vector<GroupCopy>& copies, UsageArchive& archive, EntryVisitor write_entry);
 
-  // Call it for each key of each source, in their order. `source_index` is that of the source in `copies`, and 0 for
-  // the backup. Throws std::runtime_error if `archive` does not store a file.
+  // Returns the indexes of `copies`, the latest first.
+  [[nodiscard]] const std::vector<size_t>& get_source_indexes() const { return source_indexes_; }
+  // Call it for each key of each source, in the order of get_source_indexes(). Throws std::runtime_error if `archive`
+  // does not store a file.
   void transfer_entry(size_t source_index, KeyValue entry);
   // Writes the keys of the usage snapshots. Returns a warning for each one whose totals no source had.
   std::vector<std::string> finish_transfer();
@@ -33,6 +35,7 @@ class KeyTransfer {
 
   UsageArchive& archive_;
   EntryVisitor write_entry_;
+  std::vector<size_t> source_indexes_;
   // The latest complete snapshot of each date.
   std::map<std::string, Snapshot> snapshots_;
   // The date and the concatenated values of the chunks that are being read.

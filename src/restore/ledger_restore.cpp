@@ -2,16 +2,31 @@
 
 #include "backup/ledger_scanner.h"
 #include "ledger/etcd/etcd_store.h"
+#include "restore/backup_path.h"
 #include "restore/cluster_creation.h"
 #include "restore/key_transfer.h"
+#include "restore/ledger_identity.h"
 #include "restore/staging_writer.h"
 #include "supervisor/member_files.h"
 
 namespace stackbond {
 namespace {
 
+// The report is one value of the ledger.
+void limit_warnings(backup::RestoreReport& report) {
+  constexpr size_t max_total_size = 512 << 10;
+  int count = 0;
+  for (size_t size = 0; count < report.warnings_size() && size < max_total_size; ++count)
+    size += report.warnings(count).size();
+  const int excess_count = report.warnings_size() - count;
+  if (excess_count == 0) return;
+  report.mutable_warnings()->DeleteSubrange(count, excess_count);
+  report.add_warnings(fmt::format("{} more warnings are left out", excess_count));
+}
+
 BackupSummary add_ledger_copy(const BackupSource& source, CopySet& copies) {
-  GroupCopy& group = copies.groups.emplace_back();
+  GroupCopy& group = copies.groups.emplace_back(GroupCopy{
+      .source = copies.groups.empty() ? GroupCopy::Source::backup : GroupCopy::Source::member, .name = source.name});
   BackupSummary summary =
       read_backup(source, [&](KeyValue entry) { copies.add_ledger_entry(std::move(entry), group); });
   group.revision = summary.revision;
@@ -42,8 +57,9 @@ class LedgerRestore {
                       format_wall_time(result.restore_time)));
       return result;
     }
-    // A silent process is found before anything is changed, but the records are read only after the last commit.
-    check_group_reachable(copies_.groups, survey_options_);
+    // A silent or foreign process is found before anything is changed, but the records are read only after the last
+    // commit.
+    checked_copies_ = check_group_reachable(copies_.groups, survey_options_);
     std::optional<backup::RestoreProgress> progress;
     if (creation_.resume_cluster()) progress = fill_cluster();
     while (!progress) {
@@ -89,6 +105,7 @@ class LedgerRestore {
     const std::vector<std::string> warnings = transfer_keys(write_entry);
     MergeResult result = merge_with_processes(to_wall_time(progress.start_time()), write_entry);
     result.report.mutable_warnings()->Add(warnings.begin(), warnings.end());
+    limit_warnings(result.report);
     if (writer.has_stale_keys()) scan_cluster([&](const KeyValue& entry) { writer.delete_if_stale(entry.key); });
     writer.finish_cluster(result.lineage, result.report);
     resumed_key_count_ = writer.get_resumed_key_count();
@@ -104,14 +121,21 @@ class LedgerRestore {
     for (BackupSource& source : files.open_saved_ledgers()) {
       try {
         add_ledger_copy(source, copies_);
-        sources.push_back(std::move(source));
+        // A learner may have received no key yet.
+        if (!copies_.groups.back().entries.empty()) checked_copies_.push_back(copies_.groups.back());
+        if (is_foreign_copy(copies_.groups.front(), copies_.groups.back())) {
+          copies_.groups.pop_back();
+        } else {
+          sources.push_back(std::move(source));
+        }
       } catch (const std::invalid_argument& error) {
         copies_.groups.pop_back();
         warnings.push_back(fmt::format("the restore may lack a member's changes: {}", error.what()));
       }
     }
+    std::ranges::move(check_member_ledgers(checked_copies_), std::back_inserter(warnings));
     KeyTransfer transfer(copies_.groups, files, write_entry);
-    for (size_t index = 0; index < sources.size(); ++index)
+    for (const size_t index : transfer.get_source_indexes())
       read_backup(sources[index], std::bind_front(&KeyTransfer::transfer_entry, &transfer, index));
     std::ranges::move(transfer.finish_transfer(), std::back_inserter(warnings));
     return warnings;
@@ -140,6 +164,8 @@ class LedgerRestore {
   const BackupSource backup_;
   CopySet copies_;
   const BackupSummary summary_;
+  // For check_member_ledgers(): those of the backup, the processes and the members.
+  std::vector<GroupCopy> checked_copies_;
   ClusterCreation creation_;
   size_t resumed_key_count_ = 0;
 };
@@ -148,7 +174,7 @@ class LedgerRestore {
 
 BackupResult back_up_ledger(const EtcdOptions& options, Duration timeout, const std::filesystem::path& path) {
   const auto creation_time = std::chrono::floor<std::chrono::seconds>(read_wall_clock());
-  BackupWriter writer(path);
+  BackupWriter writer(resolve_backup_path(path));
   std::vector<std::string> file_names;
   LedgerScanner scanner(options, LedgerScanner::Consistency::linearizable, timeout);
   const Revision revision = scanner.scan_keys(LedgerScanner::Scope::without_indexes, [&](KeyValue entry) {

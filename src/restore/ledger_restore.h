@@ -14,7 +14,8 @@ struct BackupResult {
   std::vector<std::string> warnings;
 };
 
-// Replaces `path` atomically. Its memory does not grow with the history. `timeout` applies to each request.
+// Replaces `path` atomically. Its memory does not grow with the history.
+// `timeout` applies to each request.
 BackupResult back_up_ledger(const EtcdOptions& options, Duration timeout, const std::filesystem::path& path);
 
 struct RestoreResult {

@@ -6,12 +6,14 @@
 #include <algorithm>
 
 #include "ledger/keys.h"
+#include "ledger/restore_keys.h"
 #include "ledger/shard_layout.h"
 #include "ledger/shard_notice.h"
 #include "provisioning/ledger_client.h"
 #include "provisioning/provisioning_keys.h"
-#include "restore/group_merge.h"
+#include "restore/address_withholding.h"
 #include "restore/index_rebuild.h"
+#include "restore/ledger_identity.h"
 
 namespace stackbond {
 namespace {
@@ -212,12 +214,31 @@ void write_bundle(const MergedBundle& bundle, const ChangeStamp& stamp, const En
   for (Transaction::Write& write : writes) write_entry({std::move(write.key), write.value.value_or("")});
 }
 
+// Only the members have the history. Returns whether one has every revision that a process has seen.
+bool has_current_member(const CopySet& copies) {
+  using Version = std::pair<uint64_t, Revision>;
+  std::optional<Version> member_version;
+  Version latest_version;
+  for (const GroupCopy& copy : copies.groups) {
+    const Version version(copy.generation, copy.revision);
+    if (copy.source == GroupCopy::Source::member) member_version = std::max(member_version.value_or(version), version);
+    latest_version = std::max(latest_version, version);
+  }
+  for (const auto& [id, bundle_copies] : copies.bundles) {
+    for (const BundleCopy& copy : bundle_copies)
+      latest_version = std::max(latest_version, Version(copy.generation, copy.revision));
+  }
+  return member_version == latest_version;
+}
+
 // Returns the merged subscribers in the order of their identifiers, and empties `copies.bundles`.
 std::vector<MergedBundle> merge_bundles(CopySet& copies, backup::RestoreReport& report,
                                         std::vector<std::string>& warnings) {
   std::vector<MergedBundle> bundles;
   bundles.reserve(copies.bundles.size());
+  const bool has_ledger_id = !copies.groups.empty() && !copies.groups.front().get_value(ledger_id_key).empty();
   for (auto entry = copies.bundles.begin(); entry != copies.bundles.end(); entry = copies.bundles.erase(entry)) {
+    if (!has_ledger_id) check_subscriber_names(entry->first, entry->second);
     MergedBundle& bundle = bundles.emplace_back(merge_bundle_copies(entry->first, entry->second));
     if (!std::ranges::binary_search(copies.backup_ids, bundle.id) && !bundle.record.name().empty())
       report.set_recovered_count(report.recovered_count() + 1);
@@ -241,11 +262,19 @@ MergeResult merge_copies(CopySet& copies, const GroupState& state, uint64_t gene
   const std::set<uint32_t> stopped_ids = evict_members(state, settings);
   keep_holders(state, settings);
   warn_of_drains(settings, warnings);
-  write_group_settings(settings, write_entry, result.lineage);
   write_shards(copies.groups, state, stamp.time, write_entry);
 
   std::vector<std::string> subscriber_warnings;
+  result.report.set_lacks_history(!has_current_member(copies));
   std::vector<MergedBundle> bundles = merge_bundles(copies, result.report, subscriber_warnings);
+  if (!state.is_complete) withhold_addresses(copies.groups, bundles, generation, settings);
+  if (const auto withheld = settings.find(std::string(withheld_addresses_key));
+      withheld != settings.end() && !withheld->second.value.empty()) {
+    warnings.emplace_back(
+        "the addresses that lost subscribers may have are withheld: add those subscribers again with --address, and "
+        "then run `ledger confirm-restore`");
+  }
+  write_group_settings(settings, write_entry, result.lineage);
   const std::vector<ledger::PoolRecord> pools = list_merged_pools(settings);
   const auto min_epoch = static_cast<uint32_t>(std::clamp<int64_t>((stamp.time - epoch_origin) / 1s, 0, INT32_MAX));
   for (MergedBundle& bundle : bundles) {

@@ -1,6 +1,7 @@
 #include "server/query_service.h"
 
 #include "ledger/keys.h"
+#include "wire/management_response.h"
 #include "wire/readiness.h"
 
 namespace stackbond {
@@ -78,7 +79,7 @@ void QueryService::respond_if_complete(StreamId stream_id) {
   status.set_is_ready(!find_unreadiness_cause(status));
   (*status.mutable_counters())["streams_rejected"] = acceptor_.get_rejected_count();
   context_.epoch_log.get_counters().add_to_map(*status.mutable_epoch_changes());
-  acceptor_.find_stream(stream_id)->send_message(view_bytes(query.response.SerializeAsString()));
+  send_management_response(query.response, *acceptor_.find_stream(stream_id));
   queries_.erase(stream_id);
 }
 

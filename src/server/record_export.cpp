@@ -6,7 +6,7 @@ namespace stackbond {
 
 void export_records(const Directory& directory, const PartitionCache& cache, const Ownership& ownership,
                     const management::RecordRequest& request, management::RecordPage& page) {
-  directory.get_settings().export_settings(page);
+  if (!request.omits_settings()) directory.get_settings().export_settings(page);
   RecordPageWriter writer(request, page);
   writer.visit_page_ids([&](BundleId bundle_id) {
     const BundleLifecycle* const owned = ownership.find_bundle(bundle_id);

@@ -1,1 +1,1 @@
-stackbond_add_tests(cluster_security stackbond_wire)
+stackbond_add_tests(cluster_security stackbond_wire stackbond_wire_proto)

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "wire/management_response.h"
+
 namespace stackbond {
 namespace {
 
@@ -45,6 +47,25 @@ struct Connection {
   Endpoint server;
   Bytes client_hello = client.take_output();
 };
+
+TEST(SecureStream, CarriesManagementResponsesOfAnySize) {
+  Connection connection;
+  ManagementResponseReader reader;
+  for (const size_t size :
+       {size_t{0}, max_stream_message_size - 20, max_stream_message_size, 3 * max_stream_message_size}) {
+    management::Response sent;
+    sent.mutable_record_page()->add_records()->set_record(std::string(size, '\0'));
+    send_management_response(sent, connection.server.stream);
+    ASSERT_TRUE(connection.client.receive_data(connection.server.take_output()));
+    const std::vector<Bytes> messages = std::exchange(connection.client.messages, {});
+    // An earlier release must not take a part for a response.
+    EXPECT_EQ(management::Response().ParseFromString(to_byte_string(messages.front())), messages.size() == 1);
+    std::optional<management::Response> received;
+    for (const Bytes& message : messages) ASSERT_TRUE(!received && reader.handle_message(message, received));
+    ASSERT_TRUE(received);
+    EXPECT_TRUE(received->SerializeAsString() == sent.SerializeAsString()) << "size=" << size;
+  }
+}
 
 TEST(SecureStream, DeliversMessagesForAnySegmentation) {
   for (const size_t segment_size : {1, 3, 20, 21, 1000, 1 << 21}) {

@@ -1,11 +1,13 @@
 #include "backup/backup_file.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <boost/endian/conversion.hpp>
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "restore/backup_path.h"
 #include "tests/support/temporary_directory.h"
 
 namespace stackbond {
@@ -64,6 +66,18 @@ TEST_F(BackupFileTest, KeepsThePreviousFileUntilTheCommit) {
   BackupWriter(path_).add_entry({"key", std::string(value_size, 'y')});
   EXPECT_EQ(read_whole_file(path_), bytes);
   EXPECT_FALSE(exists(directory_ / "backup.partial"));
+}
+
+TEST(BackupPathTest, FollowsALinkAndRefusesAPipe) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path root = canonical(directory.get_path());
+  write_file_atomically(root / "target", "");
+  create_symlink(root / "target", root / "link");
+  create_symlink(root / "absent", root / "dangling");
+  ASSERT_EQ(mkfifo((root / "pipe").c_str(), 0600), 0);
+  EXPECT_EQ(resolve_backup_path(root / "link"), root / "target");
+  EXPECT_EQ(resolve_backup_path(root / "new"), root / "new");
+  for (const char* name : {"pipe", "dangling"}) EXPECT_THROW(resolve_backup_path(root / name), std::invalid_argument);
 }
 
 }  // namespace

@@ -10,10 +10,14 @@
 #include "base/host_prefix.h"
 #include "ctl/maintenance.h"
 #include "ledger/quota_counts.h"
+#include "ledger/restore_keys.h"
 #include "ledger/site_log.h"
+#include "provisioning/address_allocator.h"
 #include "provisioning/api_tokens.h"
+#include "provisioning/history.h"
 #include "provisioning/profiles.h"
 #include "provisioning/record_editor.h"
+#include "restore/key_rules.h"
 #include "tests/restore/reference_model.h"
 #include "tests/restore/test_ledger.h"
 
@@ -44,6 +48,11 @@ class RandomHistory {
   explicit RandomHistory(uint64_t seed) : random_(seed) {}
 
   void run_history() {
+    has_ledger_id_ = draw_index(4) > 0;
+    if (has_ledger_id_) {
+      ledger_.get_store().write_key(std::string(ledger_id_key), "production");
+      record_group_change(ledger_id_key);
+    }
     run_command([this] { add_random_pool(); });
     for (size_t restore_count = 1 + draw_index(max_restore_count); restore_count > 0; --restore_count) {
       for (size_t step_count = draw_index(50); step_count > 0; --step_count) run_step();
@@ -223,14 +232,12 @@ class RandomHistory {
     LedgerClient& client = ledger_.get_client();
     const auto id = static_cast<uint16_t>(1 + draw_index(2));
     const std::string name = fmt::format("host-{}", id);
-    const auto record_change = [&](const std::string& key) {
-      state_.group[key] = {describe_group_key(key), {command_count_, 0}};
-    };
+    const auto record_change = std::bind_front(&RandomHistory::record_group_change, this);
     const auto write_record = [&](const std::string& key, const auto& record) {
       ledger_.get_store().write_key(key, record.SerializeAsString());
       record_change(key);
     };
-    switch (draw_index(19)) {
+    switch (draw_index(22)) {
       case 0:
       case 1:
         return add_random_pool();
@@ -277,12 +284,31 @@ class RandomHistory {
       case 17:
         remove_api_token(client, name);
         return record_change(std::string(api_token_prefix) + name);
+      case 18:
+      case 19:
+        return prune_randomly();
+      case 20:
+        return confirm_restore();
       default: {
         ledger::OutagePolicyRecord policy;
         policy.set_fallback_delay_s(command_count_);
         write_record(std::string(outage_policy_key), policy);
       }
     }
+  }
+
+  void record_group_change(std::string_view key) {
+    state_.group[std::string(key)] = {describe_group_key(std::string(key)), {command_count_, 0}};
+  }
+
+  void prune_randomly() {
+    const bool sets_retention = draw_index(2) == 0;
+    prune_history(ledger_.get_client(), sets_retention ? std::optional(1000 + command_count_) : std::nullopt, {});
+    if (sets_retention) record_group_change(retention_setting_key);
+  }
+
+  void confirm_restore() {
+    if (release_withheld_addresses(ledger_.get_client())) record_group_change(withheld_addresses_key);
   }
 
   void change_profile() {
@@ -347,8 +373,11 @@ class RandomHistory {
     ledger_.now += std::chrono::seconds(1 + draw_index(3600));
     const RestoredLedger restored = ledger_.plan_restore(restore, ledger_.now - backup.time);
     check_order_independence(restore, ledger_.now - backup.time, restored);
+    check_foreign_copies(restore, ledger_.now - backup.time, restored);
     ledger_.replace_ledger(restored);
     state_ = model::restore_state(states, ++completion_count_);
+    ++command_count_;
+    if (!restore.state.is_complete) record_group_change(withheld_addresses_key);
     check_values();
     check_indexes();
     check_epochs(restore);
@@ -358,19 +387,13 @@ class RandomHistory {
     restored_last_id_ = std::stoul(ledger_.get_store().read_key(std::string(last_id_key)).value);
     EXPECT_GE(restored_last_id_, state_.last_id);
     state_.last_id = restored_last_id_;
+    if (draw_index(4) > 0) run_command([this] { confirm_restore(); });
   }
 
   void check_order_independence(MemoryRestore restore, Duration backup_age, const RestoredLedger& expected) {
     std::ranges::shuffle(restore.ledgers, random_);
     std::ranges::shuffle(restore.pages, random_);
-    const auto select_merged_values = [](std::map<std::string, std::string> values) {
-      // Only the backup provides the locks.
-      std::erase_if(
-          values, [](const auto& entry) { return entry.first.ends_with("_lock") || entry.first == pool_removal_key; });
-      return values;
-    };
-    EXPECT_THAT(select_merged_values(ledger_.plan_restore(restore, backup_age).values),
-                testing::ContainerEq(select_merged_values(expected.values)));
+    EXPECT_THAT(ledger_.plan_restore(restore, backup_age).values, testing::ContainerEq(expected.values));
   }
 
   void check_values() {
@@ -392,6 +415,10 @@ class RandomHistory {
       return entry.key == lineage_key || entry.key.starts_with(tombstone_prefix);
     });
     EXPECT_EQ(group_entries.size(), present_count);
+    const auto retention = parse_ledger_record<provisioning::HistoryRetention>(
+        ledger_.get_store().read_key(std::string(retention_setting_key)));
+    EXPECT_EQ(read_history_retention(ledger_.get_client()).day_count(),
+              retention.day_count() != 0 ? retention.day_count() : default_retention_day_count);
     for (const char* prefix : candidate_pools)
       EXPECT_EQ(describe_pool(prefix), state_.pools.contains(prefix) ? state_.pools[prefix].value : "") << prefix;
   }
@@ -433,39 +460,87 @@ class RandomHistory {
     }
   }
 
-  // Counts and outages are no settings. They come from the latest whole copy, and the site reports a higher count
-  // again.
+  // Counts, outages and requests are no settings. Each generation's latest whole copy contributes them.
   void check_site_reports(const MemoryRestore& restore) {
-    using Version = std::pair<uint64_t, uint32_t>;
-    std::map<BundleId, std::pair<Version, ledger::BundleRecord>> latest_copies;
-    const auto add_copy = [&](BundleId id, const GroupCopy& source, const std::string& value) {
+    std::map<std::pair<BundleId, uint64_t>, std::pair<Revision, ledger::BundleRecord>> latest_copies;
+    const auto add_copy = [&](BundleId id, const GroupCopy& source, Revision revision, const std::string& value) {
       const auto record = parse_ledger_record<ledger::BundleRecord>({.value = value});
-      const Version version{source.parse_lineage().generation(), record.epoch()};
-      if (!record.name().empty() && version >= latest_copies[id].first) latest_copies[id] = {version, record};
+      if (record.name().empty()) return;
+      check_outages(record, ledger_.read_record(id));
+      auto& latest = latest_copies[{id, source.parse_lineage().generation()}];
+      if (revision >= latest.first) latest = {revision, record};
     };
     for (const LedgerCopy& copy : restore.ledgers) {
       GroupCopy source;
       for (const KeyValue& entry : copy.entries) source.entries[entry.key] = entry;
       for (const KeyValue& entry : copy.entries) {
-        if (entry.key.starts_with(bundle_prefix)) add_copy(BundleId{*parse_key_id(entry.key)}, source, entry.value);
+        if (entry.key.starts_with(bundle_prefix))
+          add_copy(BundleId{*parse_key_id(entry.key)}, source, entry.revision, entry.value);
       }
     }
     for (const management::RecordPage& page : restore.pages) {
       const GroupCopy source = make_group_copy(page.settings());
-      for (const management::CachedRecord& cached : page.records())
-        add_copy(BundleId{cached.bundle_id()}, source, cached.revision() != 0 ? cached.record() : cached.notice());
+      for (const management::CachedRecord& cached : page.records()) {
+        add_copy(BundleId{cached.bundle_id()}, source, std::max(cached.revision(), cached.notice_revision()),
+                 cached.revision() != 0 ? cached.record() : cached.notice());
+      }
     }
-    for (const auto& [id, latest] : latest_copies) {
-      const ledger::BundleRecord record = ledger_.read_record(id);
-      EXPECT_EQ(list_quota_counts(record), list_quota_counts(latest.second));
-      EXPECT_EQ(record.site_log().SerializeAsString(), latest.second.site_log().SerializeAsString());
+    // The period and the bytes of the only interface, and the requests' key hashes.
+    using Reports = std::pair<std::pair<uint32_t, uint64_t>, std::set<uint64_t>>;
+    const auto add_reports = [](const ledger::BundleRecord& record, Reports& reports) {
+      for (const QuotaCount& count : list_quota_counts(record))
+        reports.first = std::max(reports.first, {count.period_start_day, count.used_bytes});
+      for (const ledger::ApiRequest& request : record.api_requests()) reports.second.insert(request.key_hash());
+    };
+    std::map<BundleId, Reports> expected_reports;
+    for (const auto& [source, latest] : latest_copies) add_reports(latest.second, expected_reports[source.first]);
+    for (const auto& [id, expected] : expected_reports) {
+      Reports actual;
+      add_reports(ledger_.read_record(id), actual);
+      EXPECT_EQ(actual, expected) << "subscriber " << to_underlying(id);
     }
+  }
+
+  // An entry of `restored` must include each outage of `copy` that has not expired.
+  static void check_outages(const ledger::BundleRecord& copy, const ledger::BundleRecord& restored) {
+    const auto& outages = restored.site_log().outages();
+    for (const ledger::SiteOutage& outage : copy.site_log().outages()) {
+      ASSERT_FALSE(outages.empty());
+      if (from_log_time(get_end_time(outage)) + outage_retention < from_log_time(get_end_time(*outages.rbegin())))
+        continue;
+      EXPECT_TRUE(std::ranges::any_of(outages, [&](const ledger::SiteOutage& other) {
+        return other.start_time() <= outage.start_time() && get_end_time(other) >= get_end_time(outage);
+      })) << outage.ShortDebugString();
+    }
+  }
+
+  // A survivor refuses the backup of another ledger, and a member with the disk of one changes no value.
+  void check_foreign_copies(const MemoryRestore& restore, Duration backup_age, const RestoredLedger& expected) {
+    TestLedger trial;
+    if (!has_ledger_id_ || draw_index(2) == 0) trial.get_store().write_key(std::string(ledger_id_key), "trial");
+    add_pool(trial.get_client(), {parse_prefix(candidate_pools.front()), {}, {}, 1});
+    add_subscribers(trial.get_client(), {{"trial", Key{9}}});
+    add_api_token(trial.get_client(), "trial", ApiRole::admin);
+    // Without the record of a server, a process could be of release 0.3.0.
+    const bool has_survivor = restore.ledgers.size() > 1 || (has_ledger_id_ && !restore.pages.empty());
+    if (!has_survivor) return;
+    MemoryRestore mixed = restore;
+    mixed.ledgers.push_back(trial.copy_ledger());
+    const RestoredLedger restored = ledger_.plan_restore(mixed, backup_age);
+    EXPECT_THAT(restored.values, testing::ContainerEq(expected.values));
+    EXPECT_THAT(restored.merge.report.warnings(), testing::Contains(testing::HasSubstr("is left out")));
+    mixed = restore;
+    mixed.ledgers.front() = trial.copy_ledger();
+    EXPECT_THROW(std::ignore = ledger_.plan_restore(mixed, backup_age), std::invalid_argument);
   }
 
   void check_history_keys(const MemoryRestore& restore) {
     for (const LedgerCopy& copy : restore.ledgers) {
       for (const KeyValue& entry : copy.entries) {
-        if (!entry.key.starts_with(outage_prefix) && !entry.key.starts_with(request_prefix)) continue;
+        EXPECT_TRUE(find_key_rule(entry.key)) << entry.key;
+        if (!entry.key.starts_with(outage_prefix) && !entry.key.starts_with(request_prefix) &&
+            !entry.key.starts_with(audit_prefix) && !entry.key.starts_with(binding_history_prefix))
+          continue;
         EXPECT_EQ(ledger_.get_store().read_key(entry.key).value, entry.value);
       }
     }
@@ -494,6 +569,8 @@ class RandomHistory {
   TestLedger ledger_;
   model::State state_;
   WallTime outage_time_ = ledger_.now;
+  // Earlier releases have created their ledgers without one.
+  bool has_ledger_id_ = false;
   int command_count_ = 0;
   int completion_count_ = 0;
   uint32_t restored_last_id_ = 0;

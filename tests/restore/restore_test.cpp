@@ -5,9 +5,11 @@
 #include "gateway/shard/notice_reader.h"
 #include "ledger/account_record.h"
 #include "ledger/fenced_records.h"
+#include "provisioning/address_allocator.h"
 #include "provisioning/coa_override.h"
 #include "provisioning/history.h"
 #include "provisioning/radius_records.h"
+#include "provisioning/site_outages.h"
 #include "provisioning/usage_snapshots.h"
 #include "tests/restore/restore_fixture.h"
 
@@ -284,6 +286,143 @@ TEST_F(RestoreTest, DropsTheRadiusAccountsOfTheBackup) {
   run_restore();
   EXPECT_FALSE(result_.values.contains(radius::make_account_key(farm_id)));
   EXPECT_TRUE(result_.values.contains(radius::make_authorization_key(farm_id)));
+}
+
+TEST_F(RestoreTest, RefusesAForeignBackupOfAnEarlierReleaseByItsSubscribers) {
+  TestLedger trial;
+  add_pool(trial.get_client(), {parse_prefix("100.64.0.0/24"), {}, {}, 1});
+  add_subscribers(trial.get_client(), {{"trial", Key{9}}});
+  restore_.ledgers = {trial.copy_ledger()};
+  restore_.pages = {ledger_.copy_server({farm_id})};
+  EXPECT_THAT([&] { run_restore(); }, testing::ThrowsMessage<std::invalid_argument>(HasSubstr("both trial and farm")));
+}
+
+TEST_F(RestoreTest, ReportsAMissingHistoryUnlessAMemberHasTheLatestRevision) {
+  back_up_ledger();
+  restore_.pages = {ledger_.copy_server({farm_id})};
+  run_restore();
+  EXPECT_TRUE(result_.merge.report.lacks_history());
+  restore_.ledgers.push_back(ledger_.copy_ledger());
+  run_restore();
+  EXPECT_FALSE(result_.merge.report.lacks_history());
+  apply_changes(ledger_.get_client(), {{.name = "farm", .is_suspended = true}});
+  restore_.pages = {ledger_.copy_server({farm_id})};
+  run_restore();
+  EXPECT_TRUE(result_.merge.report.lacks_history());
+}
+
+TEST_F(RestoreTest, KeepsAnyNumberOfTombstonesInSmallValuesAndInTheirOrder) {
+  const auto make_key = [](int index) { return fmt::format("{}{:x>64}", profile_prefix, index); };
+  ledger_.get_store().write_key(make_key(9999), "text");
+  const LedgerCopy older_backup = ledger_.copy_ledger();
+  for (int index = 0; index < 10'000; ++index) {
+    ledger_.get_store().apply_transaction(
+        {.writes = {{make_key(index), std::nullopt}, make_tombstone({make_key(index)})}});
+  }
+  back_up_ledger();
+  ledger_.get_store().write_key(make_key(9998), "text");
+  const LedgerCopy newer_backup = ledger_.copy_ledger();
+  replace_ledger();
+  EXPECT_LT(result_.merge.lineage.ByteSizeLong(), 100'000);
+  for (const auto& [key, value] : result_.values) ASSERT_LT(value.size(), 100'000) << key;
+  restore_.pages = {ledger_.copy_server({})};
+  restore_.ledgers = {older_backup};
+  run_restore();
+  EXPECT_FALSE(result_.values.contains(make_key(9999)));
+  restore_.ledgers = {newer_backup};
+  run_restore();
+  EXPECT_TRUE(result_.values.contains(make_key(9998)));
+}
+
+TEST_F(RestoreTest, WithholdsTheAddressesOfLostSubscribersUntilItIsConfirmed) {
+  int name_count = 0;
+  const auto add_subscriber = [&](std::optional<uint32_t> address = std::nullopt) {
+    const SubscriberChange change{
+        .name = fmt::format("site-{}", ++name_count), .public_key = Key{2}, .ipv4_address = address};
+    apply_changes(ledger_.get_client(), {change});
+    return ledger_.get_client().list_bundles().rbegin()->second.ipv4_address();
+  };
+  back_up_ledger();
+  std::set<uint32_t> lost_addresses;
+  while (lost_addresses.size() < 100) lost_addresses.insert(add_subscriber());
+  restore_.state.is_complete = false;
+  replace_ledger();
+  EXPECT_THAT(result_.merge.report.warnings(), Contains(HasSubstr("ledger confirm-restore")));
+  // A complete restore continues the withholding.
+  restore_.state.is_complete = true;
+  restore_.pages = {ledger_.copy_server({farm_id})};
+  replace_ledger();
+  const auto fill_pool = [&] {
+    for (int count = 0; count < 256; ++count) ASSERT_FALSE(lost_addresses.contains(add_subscriber()));
+  };
+  EXPECT_THAT(fill_pool, testing::ThrowsMessage<std::runtime_error>(HasSubstr("ledger confirm-restore")));
+  EXPECT_GT(name_count, 150);
+  EXPECT_EQ(add_subscriber(*lost_addresses.begin()), *lost_addresses.begin());
+  EXPECT_TRUE(release_withheld_addresses(ledger_.get_client()));
+  EXPECT_TRUE(lost_addresses.contains(add_subscriber()));
+}
+
+TEST_F(RestoreTest, PrefersALostSubscriberToItsReplacementUnlessThatHasBeenUsed) {
+  apply_changes(ledger_.get_client(), {{.name = "mill", .public_key = Key{2}, .down_rate_kbps = 5000}});
+  const uint32_t address = ledger_.read_record(mill_id).ipv4_address();
+  const LedgerCopy right_backup = ledger_.copy_ledger();
+  restore_ = {.ledgers = {first_backup_}};
+  replace_ledger();
+  apply_changes(ledger_.get_client(), {{.name = "mill", .public_key = Key{2}, .ipv4_address = address}});
+  const BundleId later_id = ledger_.get_client().list_bundles().rbegin()->first;
+  const management::RecordPage unused_page = ledger_.copy_server({later_id});
+  ledger_.edit_record(later_id, [](ledger::BundleRecord& record) { record.mutable_session()->set_id(9); });
+  restore_ = {.ledgers = {right_backup}, .pages = {ledger_.copy_server({later_id})}};
+  EXPECT_TRUE(restore_record(mill_id).is_removed());
+  restore_.pages = {unused_page};
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    replace_ledger();
+    EXPECT_EQ(ledger_.read_record(mill_id).ipv4_address(), address);
+    EXPECT_EQ(result_.values.at(make_name_key("mill")), "2");
+    EXPECT_TRUE(ledger_.read_record(later_id).is_removed());
+    back_up_ledger();
+  }
+}
+
+TEST_F(RestoreTest, ListsAnOutageOnceIfALaterCopyHasMergedIt) {
+  const uint32_t start_time = to_log_time(ledger_.now) - 1000;
+  const auto make_outage = [](uint32_t time, uint32_t duration_s, uint32_t merged_count) {
+    ledger::SiteOutage outage;
+    outage.set_start_time(time);
+    outage.set_duration_s(duration_s);
+    outage.set_merged_count(merged_count);
+    return outage;
+  };
+  ledger_.edit_record(farm_id, [&](ledger::BundleRecord& record) {
+    for (const uint32_t offset : {0, 20, 500})
+      *record.mutable_site_log()->add_outages() = make_outage(start_time + offset, 10, 0);
+  });
+  back_up_ledger();
+  ledger::OutageChunk chunk;
+  *chunk.add_outages() = make_outage(start_time, 30, 1);
+  ledger_.get_store().apply_transaction({.writes = {make_chunk_write(farm_id, chunk)}});
+  ledger_.edit_record(farm_id, [](ledger::BundleRecord& record) { record.clear_site_log(); });
+  restore_.ledgers.push_back(ledger_.copy_ledger());
+  replace_ledger();
+  std::vector<uint32_t> durations_s;
+  for (const ListedOutage& listed : read_site_outages(ledger_.get_client(), farm_id, ledger_.now))
+    durations_s.push_back(listed.outage.duration_s());
+  EXPECT_THAT(durations_s, ElementsAre(10, 30));
+}
+
+TEST_F(RestoreTest, TakesARadiusAuthorizationFromTheLatestLedger) {
+  for (const char* value : {"backup", "member"}) {
+    ledger_.get_store().write_key(radius::make_authorization_key(farm_id), value);
+    restore_.ledgers.push_back(ledger_.copy_ledger());
+  }
+  run_restore();
+  EXPECT_EQ(result_.values.at(radius::make_authorization_key(farm_id)), "member");
+}
+
+TEST_F(RestoreTest, RefusesAnOversizedTransactionWithAnError) {
+  const Transaction transaction = make_replacement({"/key"}, std::string(2 << 20, 'x'));
+  EXPECT_THAT([&] { ledger_.get_client().commit_transactions({transaction}); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("exceeds the ledger's limits")));
 }
 
 }  // namespace

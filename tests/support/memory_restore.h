@@ -6,6 +6,7 @@
 
 #include "ledger/keys.h"
 #include "restore/key_transfer.h"
+#include "restore/ledger_identity.h"
 #include "restore/merge_copies.h"
 #include "tests/support/memory_archive.h"
 #include "tests/support/memory_store.h"
@@ -35,18 +36,28 @@ struct MemoryRestore {
     RestoredLedger result;
     const EntryVisitor write_entry = [&](const KeyValue& entry) { result.values.try_emplace(entry.key, entry.value); };
     CopySet copies;
+    std::vector<GroupCopy> checked_copies;
+    std::vector<const LedgerCopy*> sources;
     for (LedgerCopy& source : ledgers) {
       std::stable_partition(source.entries.begin(), source.entries.end(),
                             [](const KeyValue& entry) { return entry.key.starts_with(group_prefix); });
       GroupCopy& group =
           copies.groups.emplace_back(GroupCopy{.revision = source.revision, .is_legacy = source.is_legacy});
+      if (!sources.empty()) group.source = GroupCopy::Source::member;
       for (const KeyValue& entry : source.entries) copies.add_ledger_entry(entry, group);
+      checked_copies.push_back(group);
+      is_foreign_copy(copies.groups.front(), group) ? copies.groups.pop_back() : sources.push_back(&source);
     }
+    for (const management::RecordPage& page : pages) {
+      const GroupCopy& copy = checked_copies.emplace_back(make_group_copy(page.settings()));
+      check_process_ledger(checked_copies.front(), copy);
+    }
+    std::vector<std::string> warnings = check_member_ledgers(checked_copies);
     KeyTransfer transfer(copies.groups, archive, write_entry);
-    for (size_t index = 0; index < ledgers.size(); ++index) {
-      for (const KeyValue& entry : ledgers[index].entries) transfer.transfer_entry(index, entry);
+    for (const size_t index : transfer.get_source_indexes()) {
+      for (const KeyValue& entry : sources[index]->entries) transfer.transfer_entry(index, entry);
     }
-    const std::vector<std::string> warnings = transfer.finish_transfer();
+    std::ranges::move(transfer.finish_transfer(), std::back_inserter(warnings));
     for (const management::RecordPage& page : pages) {
       const uint64_t page_generation = copies.groups.emplace_back(make_group_copy(page.settings())).generation;
       for (const management::CachedRecord& cached : page.records()) copies.add_cached_record(cached, page_generation);

@@ -9,4 +9,5 @@ of a majority, its database is damaged. A member that does not catch up within 1
 
 **Tests.** `tests/faults/ledger_members/damaged_applied_index_hangs_clients.py`.
 
-**Limit.** If all members restart and this one compares before the first new write, only the next hourly comparison finds it.
+**After a restart of all members,** the comparison could precede the first new write, and only the next hourly one found the damage. A second
+one now follows after 2 s: `damaged_applied_index_survives_group_restart.py`. The member can serve until then.

@@ -5,8 +5,12 @@
 
 #include <thread>
 
+#include "ledger/restore_keys.h"
 #include "monitoring/management_client.h"
+#include "provisioning/address_allocator.h"
+#include "restore/backup_path.h"
 #include "restore/cluster_creation.h"
+#include "restore/ledger_identity.h"
 #include "restore/ledger_restore.h"
 #include "supervisor/member_client.h"
 
@@ -71,6 +75,12 @@ void wait_for_leader(supervisor::MemberClient& client, Duration timeout) {
     std::this_thread::sleep_for(50ms);
 }
 
+void write_ledger_id(const EtcdOptions& options, Duration timeout) {
+  EtcdStore store(options);
+  LedgerClient(store, timeout)
+      .commit_transactions({make_replacement({std::string(ledger_id_key)}, create_ledger_id(read_wall_clock()))});
+}
+
 }  // namespace
 
 Report run_ledger_bootstrap(const GroupAccess& access) {
@@ -85,6 +95,7 @@ Report run_ledger_bootstrap(const GroupAccess& access) {
           "`ledger restore`, or stop them to start a new group");
     }
     creation.stage_cluster(supervisor::BOOTSTRAPPING);
+    write_ledger_id(creation.get_staging_options(), access.ledger_timeout);
     creation.open_cluster();
   }
   return run_ledger_status(access);
@@ -124,7 +135,12 @@ Report run_ledger_status(const GroupAccess& access) {
   return report;
 }
 
-Report run_ledger_backup(const GroupAccess& access, const std::filesystem::path& path) {
+Report run_ledger_backup(const GroupAccess& access, std::filesystem::path path, bool is_monthly) {
+  if (is_monthly) {
+    EtcdStore store(access.config.ledger);
+    LedgerClient client(store, access.ledger_timeout);
+    path = choose_monthly_backup_path(path, client);
+  }
   BackupResult result = back_up_ledger(access.config.ledger, access.ledger_timeout, path);
   return {{{"path", path.string()}, {"key_count", result.key_count}},
           fmt::format("wrote {} keys to {}\n", result.key_count, path.string()),
@@ -139,18 +155,31 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   Report report{{{"subscriber_count", summary.subscriber_count()},
                  {"recovered_count", summary.recovered_count()},
                  {"resumed_key_count", result.resumed_key_count},
-                 {"is_complete", summary.is_complete()},
+                 {"is_complete", summary.is_complete() && !summary.lacks_history()},
                  {"missing_interval", nullptr}},
                 fmt::format("restored {} subscribers: the backup of {}, and {} newer ones from the running hosts\n",
                             summary.subscriber_count(), backup_time, summary.recovered_count()),
                 {summary.warnings().begin(), summary.warnings().end()}};
-  if (summary.is_complete()) return report;
+  if (summary.is_complete() && !summary.lacks_history()) return report;
   const std::string restore_time = format_wall_time(result.restore_time);
   report.json["missing_interval"] = {{"start", backup_time}, {"end", restore_time}};
-  report.warnings.push_back(fmt::format(
-      "not every server and gateway took part with its memory, so changes and usage from {} to {} may be missing",
-      backup_time, restore_time));
+  if (!summary.is_complete()) {
+    report.warnings.push_back(fmt::format(
+        "not every server and gateway took part with its memory, so changes and usage from {} to {} may be missing",
+        backup_time, restore_time));
+  }
+  if (summary.lacks_history()) {
+    report.warnings.push_back(
+        fmt::format("no ledger member had the latest data, so the audit log, the address history, the sites' outages, "
+                    "the usage snapshots and the idempotency keys from {} to {} may be missing",
+                    backup_time, restore_time));
+  }
   return report;
+}
+
+Report run_ledger_confirm_restore(LedgerClient& client) {
+  const bool is_released = release_withheld_addresses(client);
+  return {{{"released", is_released}}, is_released ? "released the withheld addresses\n" : "no address is withheld\n"};
 }
 
 Report run_ledger_remove_member(const GroupAccess& access, const std::string& endpoint) {

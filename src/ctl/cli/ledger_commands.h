@@ -26,8 +26,9 @@ struct RestoreArguments {
 
 Report run_ledger_bootstrap(const GroupAccess& access);
 Report run_ledger_status(const GroupAccess& access);
-Report run_ledger_backup(const GroupAccess& access, const std::filesystem::path& path);
+Report run_ledger_backup(const GroupAccess& access, std::filesystem::path path, bool is_monthly);
 Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arguments);
+Report run_ledger_confirm_restore(LedgerClient& client);
 Report run_ledger_remove_member(const GroupAccess& access, const std::string& endpoint);
 // Lets a removed member return.
 Report run_ledger_add_member(const GroupAccess& access, const std::string& endpoint);

@@ -119,10 +119,12 @@ class CommandLine {
     add_command(group, "bootstrap", "Form an empty ledger from the members, unless they have one",
                 [this] { return run_ledger_bootstrap(read_group_access()); });
     add_command(group, "status", "List the members", [this] { return run_ledger_status(read_group_access()); });
-    add_command(group, "backup", "Write every key to FILE",
-                [this] { return run_ledger_backup(read_group_access(), path_); })
-        ->add_option("FILE", path_, "Is replaced")
-        ->required();
+    CLI::App* backup = add_command(group, "backup", "Write every key to FILE", [this] {
+      return run_ledger_backup(read_group_access(), path_, is_backup_monthly_);
+    });
+    backup->add_option("FILE", path_, "Is replaced")->required();
+    backup->add_flag("--monthly", is_backup_monthly_,
+                     "If FILE has this month's backup from before a restore, write beside it");
     CLI::App* restore =
         add_command(group, "restore", "Rebuild a lost ledger from FILE and the running servers and gateways",
                     [this] { return run_ledger_restore(read_group_access(), restore_arguments_); });
@@ -137,6 +139,8 @@ class CommandLine {
                      "ADDRESS:PORT of servers and gateways that the backup lacks")
         ->delimiter(',')
         ->allow_extra_args(false);
+    add_command(group, "confirm-restore", "State that the subscribers that a restore has lost are added again",
+                [this] { return run_ledger_confirm_restore(connect_to_group().ledger); });
     add_command(group, "force-start", "State that the disks of the waiting members are current, so that they vote",
                 [this] { return run_ledger_force_start(read_group_access()); });
     add_command(group, "remove-member", "Remove a decommissioned member",
@@ -212,6 +216,7 @@ class CommandLine {
 
   std::string config_path_ = "/etc/stackbond/ctl.toml";
   bool prints_json_ = false;
+  bool is_backup_monthly_ = false;
   double ledger_timeout_s_ = 10;
   double query_timeout_s_ = 1;
   std::string path_;

@@ -57,12 +57,14 @@ TimePoint AddressQuarantine::poll(TimePoint now) {
 }
 
 void AddressQuarantine::free_bindings(BundleId bundle_id, const Entry& entry, TimePoint now) {
+  // Restores add to a quarantine without a limit, unlike a transaction.
+  constexpr size_t max_freed_count = 100;
   ledger::BundleRecord record = entry.record;
   record.clear_quarantined_bindings();
   const std::string key = make_bundle_key(bundle_id);
   Transaction transaction{{{key, entry.revision}}};
   for (const std::string& binding : entry.record.quarantined_bindings()) {
-    if (now < entry.end_times.at(binding)) {
+    if (now < entry.end_times.at(binding) || transaction.writes.size() == max_freed_count) {
       record.add_quarantined_bindings(binding);
     } else {
       transaction.writes.push_back({make_binding_key(binding), std::nullopt});

@@ -8,7 +8,8 @@
 
 namespace stackbond::supervisor {
 
-// Runs compare_database() on another thread: after each start of etcd until it has a result, and then every hour.
+// Runs compare_database() on another thread: after each start of etcd until two have confirmed the database, and then
+// every hour.
 class DatabaseMonitor {
  public:
   explicit DatabaseMonitor(const SupervisorConfig& config) : config_(config) {}
@@ -28,6 +29,8 @@ class DatabaseMonitor {
   bool is_comparison_outdated_ = false;
   DatabaseVerdict verdict_ = DatabaseVerdict::unavailable;
   int attempt_count_ = 0;
+  // At least once since reset().
+  bool is_confirmed_ = false;
   TimePoint next_start_time_ = distant_past;
 };
 

@@ -41,10 +41,13 @@ std::vector<std::string> make_arguments(const SupervisorConfig& config, const st
                                         uint32_t release) {
   const std::string client_url = get_member_url(config.endpoint, client_port);
   const std::string peer_url = get_member_url(config.endpoint, Port::peer);
+  // Port 0 selects an unused one.
+  const std::string peer_listen_url =
+      membership.is_isolated ? peer_url.substr(0, peer_url.rfind(':')) + ":0" : peer_url;
   std::vector<std::string> arguments{
       config.etcd_program, "--name=" + config.endpoint, "--data-dir=" + etcd_directory.string(),
-      "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + peer_url,
-      "--initial-advertise-peer-urls=" + peer_url,
+      "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
+      "--listen-peer-urls=" + peer_listen_url, "--initial-advertise-peer-urls=" + peer_url,
       "--initial-cluster=" + membership.members.value_or(format_all_members(config.ledger.endpoints)),
       fmt::format("--initial-cluster-state={}", membership.is_cluster_running ? "existing" : "new"),
       // The cluster identifier derives from the token.
@@ -54,6 +57,7 @@ std::vector<std::string> make_arguments(const SupervisorConfig& config, const st
       // The check refuses a learner while any voter is down, although a learner does not change the quorum.
       "--strict-reconfig-check=false", "--log-level=warn"};
   arguments.insert(arguments.end(), etcd::member_flags.begin(), etcd::member_flags.end());
+  if (membership.is_isolated) arguments.emplace_back("--force-new-cluster");
   for (const char* prefix : {"", "peer-"}) {
     arguments.insert(arguments.end(), {fmt::format("--{}client-cert-auth", prefix),
                                        fmt::format("--{}trusted-ca-file={}", prefix, config.ledger.ca_file.string()),

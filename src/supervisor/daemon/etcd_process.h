@@ -26,6 +26,8 @@ struct EtcdMembership {
   // The value of --initial-cluster. Without it, an empty directory starts a new cluster of all configured members.
   std::optional<std::string> members;
   bool is_cluster_running = false;
+  // etcd removes all other members from its data, and none of them can reach it. Only for a copy of the data.
+  bool is_isolated = false;
 };
 
 // A child process that runs etcd with the ledger's settings. The kernel kills it when the constructing thread ends.

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <atomic>
-#include <filesystem>
 #include <future>
+#include <optional>
 
+#include "ledger/etcd/member_ports.h"
+#include "supervisor/daemon/member_disk.h"
 #include "supervisor/daemon/supervisor_config.h"
 
 namespace stackbond::supervisor {
@@ -11,11 +13,16 @@ namespace stackbond::supervisor {
 // Saves this member's keys on another thread before a restore replaces them, because no other copy may have them.
 class LedgerSaver {
  public:
-  LedgerSaver(const SupervisorConfig& config, std::filesystem::path path) : config_(config), path_(std::move(path)) {}
+  LedgerSaver(const SupervisorConfig& config, const MemberDisk& disk) : config_(config), disk_(disk) {}
   ~LedgerSaver() { is_cancelled_ = true; }
 
-  // Call it for each request to create the cluster `generation`. Returns true once the keys are saved, or etcd has not
-  // answered at all. After any other failure, the next call tries again.
+  // Reads from the etcd at `client_port`. Without one, it reads a copy of the data directory, and etcd must not run
+  // while is_running(). `generation` is that of the cluster that will replace the data.
+  void start_save(uint64_t generation, std::optional<Port> client_port);
+  // True from start_save() until poll_save() has taken the result.
+  [[nodiscard]] bool is_started() const { return task_.valid(); }
+  [[nodiscard]] bool is_running() const;
+  // Returns true once the keys are saved for `generation`, or the saved file states that the data is damaged.
   bool poll_save(uint64_t generation);
 
   [[nodiscard]] uint64_t get_key_count() const { return key_count_; }
@@ -23,10 +30,12 @@ class LedgerSaver {
   [[nodiscard]] const std::string& get_error() const { return error_; }
 
  private:
-  void save_keys();
+  // Returns false if no etcd answers at `client_port`.
+  bool try_save_keys(Port client_port);
+  void save_directory_copy();
 
   const SupervisorConfig& config_;
-  const std::filesystem::path path_;
+  const MemberDisk& disk_;
   // That for which task_ was started.
   uint64_t generation_ = 0;
   std::string error_;

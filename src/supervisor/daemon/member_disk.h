@@ -14,7 +14,7 @@ class MemberDisk {
 
   // etcd's --data-dir. The state file is inside it, so that no copy of one lacks the other.
   [[nodiscard]] std::filesystem::path get_etcd_directory() const { return directory_ / "current"; }
-  // On the same file system, for a trial run of etcd.
+  // On the same file system, for a trial run of etcd or a copy of its data.
   [[nodiscard]] std::filesystem::path get_scratch_directory() const { return directory_ / "trial"; }
   // Returns an empty state unless etcd's log and an undamaged state file both exist.
   [[nodiscard]] DiskState read_state() const;
@@ -32,10 +32,9 @@ class MemberDisk {
   void archive_data() const;
   // Starts an empty etcd directory, and keeps nothing.
   void delete_data() const;
-
- private:
   [[nodiscard]] bool has_etcd_log() const;
 
+ private:
   std::filesystem::path directory_;
   FileDescriptor lock_;
 };

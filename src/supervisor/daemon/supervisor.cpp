@@ -42,7 +42,7 @@ class Supervisor {
         state_(disk_.read_state()),
         client_(config.ledger),
         database_monitor_(config),
-        ledger_saver_(config, disk_.get_saved_ledger_path()),
+        ledger_saver_(config, disk_),
         usage_store_(config, disk_.get_usage_directory()),
         status_(make_status()),
         service_(config, std::bind_front(&Supervisor::handle_request, this)) {}
@@ -112,7 +112,7 @@ class Supervisor {
     const Evidence evidence = collect_evidence();
     apply_requested_cluster();
     if (etcd_) check_etcd(evidence);
-    if (!etcd_) try_start_etcd(evidence);
+    if (!etcd_ && !ledger_saver_.is_running()) try_start_etcd(evidence);
     if (etcd_) {
       record_peer_disks(state_, evidence.peers);
       ++(*state_.mutable_disk_versions())[config_.endpoint];
@@ -171,11 +171,26 @@ class Supervisor {
     if (cluster.phase() == OPEN) {
       if (cluster.generation() == state_.cluster().generation()) *state_.mutable_cluster() = cluster;
     } else if (cluster.generation() > state_.cluster().generation() && may_replace_cluster(request, state_.cluster())) {
-      const bool has_keys_to_save = cluster.phase() == RESTORING && etcd_ && etcd_->get_client_port() == Port::client;
-      if (has_keys_to_save && !ledger_saver_.poll_save(cluster.generation())) return;
+      if (cluster.phase() == RESTORING ? !try_save_keys(cluster.generation()) : ledger_saver_.is_running()) return;
       spdlog::info("creating a new cluster: generation={}", cluster.generation());
       start_with_empty_disk(cluster, 0, {});
     }
+  }
+
+  // Returns true once the restore that creates the cluster `generation` may replace the data.
+  bool try_save_keys(uint64_t generation) {
+    // Without a valid state file, only the saved keys of an unfinished restore show that.
+    const bool is_staged =
+        state_.cluster().generation() != 0 ? state_.cluster().phase() != OPEN : exists(disk_.get_saved_ledger_path());
+    if (is_staged || !disk_.has_etcd_log()) return !ledger_saver_.is_running();
+    if (!ledger_saver_.is_started()) {
+      if (etcd_ && unanswered_query_count_ != 0) {
+        etcd_.reset();
+        reload_state();
+      }
+      ledger_saver_.start_save(generation, etcd_ ? std::optional(etcd_->get_client_port()) : std::nullopt);
+    }
+    return ledger_saver_.poll_save(generation);
   }
 
   void check_etcd(const Evidence& evidence) {
