@@ -239,6 +239,8 @@ UncountedPackets Agent::finish_counting() { return impl_->finish_counting(); }
 
 OwnerContact Agent::get_owner_contact() const { return impl_->get_owner_contact(); }
 
+TimePoint Agent::get_last_refusal_time() const { return impl_->get_last_refusal_time(); }
+
 void Agent::change_keys(const KeyPair& keys) { impl_->change_keys(keys); }
 
 void Agent::set_channel_policies(const std::vector<ChannelPolicy>& policies, TimePoint now) {

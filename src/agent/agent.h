@@ -104,6 +104,8 @@ class Agent {
   // Returns whether there is a term, and its owner has every status that was sent in it.
   [[nodiscard]] bool is_status_confirmed() const;
   [[nodiscard]] OwnerContact get_owner_contact() const;
+  // Of the latest authentic refusal of the bundle. It shows that a channel reaches the group.
+  [[nodiscard]] TimePoint get_last_refusal_time() const;
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex channel) const;
   [[nodiscard]] const Counters<DropReason>& get_drop_counters() const;
 

@@ -151,6 +151,7 @@ std::optional<DropReason> Agent::Impl::handle_announcement(ChannelIndex index, B
 }
 
 void Agent::Impl::handle_refusal(ChannelIndex index, const Refusal& refusal, TimePoint now) {
+  if (refusal.reason != RefusalReason::channel_limit) last_refusal_time_ = now;
   if (channels_[index].state == JoinState::joining) {
     refuse_channel(index, refusal, now);
   } else if (session_ && handshake_) {
@@ -169,7 +170,9 @@ std::optional<DropReason> Agent::Impl::handle_stall_reply(const ChannelHeader& h
   // An owner's answer to data has no challenge.
   if (reply->challenge != 0 && !session_->stall_reporter.handle_reply(header.datagram_number, *reply, now))
     return DropReason::replayed;
-  if (reply->refusal_reason) listener_.handle_resumption_refused(*reply->refusal_reason);
+  if (!reply->refusal_reason) return std::nullopt;
+  last_refusal_time_ = now;
+  listener_.handle_resumption_refused(*reply->refusal_reason);
   return std::nullopt;
 }
 

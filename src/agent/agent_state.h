@@ -45,6 +45,7 @@ class Agent::Impl {
 
   [[nodiscard]] bool is_settled() const { return !session_ || session_->link.is_settled(); }
   [[nodiscard]] OwnerContact get_owner_contact() const;
+  [[nodiscard]] TimePoint get_last_refusal_time() const { return last_refusal_time_; }
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex index) const;
   [[nodiscard]] const Counters<DropReason>& get_drop_counters() const { return drops_; }
 
@@ -168,6 +169,7 @@ class Agent::Impl {
   // From this time on, repeated `timeout` refusals replace `handshake_`.
   TimePoint request_renewal_time_ = no_deadline;
   TimePoint confirmation_port_deadline_;
+  TimePoint last_refusal_time_ = distant_past;
   // What the next session reports.
   UncountedPackets uncounted_packets_;
   uint32_t rationed_rate_ = 0;

@@ -40,6 +40,8 @@ struct UplinkConfig {
   QuotaConfig quota;
   // `disabled` or `over_quota` if the channel must not dial.
   ChannelFailure closure = ChannelFailure::none;
+  // `gateway` applies only if the interface has no default route.
+  bool prefers_default_route = false;
 
   [[nodiscard]] bool has_quota() const { return quota.quota_bytes > 0; }
   [[nodiscard]] bool is_enabled() const { return closure == ChannelFailure::none; }

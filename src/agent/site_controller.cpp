@@ -40,7 +40,7 @@ uint32_t round_reported_value(double value) {
 
 SiteController::SiteController(AgentConfig local_config, const ProfileRecord& profile_record,
                                const QuotaRecords& quota_records, TimePoint now)
-    : profiles_(std::move(local_config), profile_record), start_time_(now) {
+    : profiles_(std::move(local_config), profile_record, now), start_time_(now) {
   for (const auto& [interface, record] : quota_records) meters_.try_emplace(interface, record);
 }
 
@@ -48,7 +48,7 @@ void SiteController::handle_settings(ByteView document) {
   if (std::optional<SiteSettings> settings = parse_site_settings(document)) received_settings_ = std::move(settings);
 }
 
-bool SiteController::apply_settings(SiteSettings settings, TimePoint now) {
+bool SiteController::apply_settings(SiteSettings settings, const Agent& agent, TimePoint now) {
   saved_counts_ = std::move(settings.saved_counts);
   delegated_prefix_ = settings.delegated_prefix;
   const std::optional<SpeedStep>& step = settings.speed_step;
@@ -56,11 +56,11 @@ bool SiteController::apply_settings(SiteSettings settings, TimePoint now) {
       step->channel < config_.uplinks.size()) {
     speed_run_.emplace(*step, now);
   }
-  return settings.profile && profiles_.handle_profile(*settings.profile, now);
+  return settings.profile && profiles_.handle_profile(*settings.profile, get_connectivity(agent), now);
 }
 
 TimePoint SiteController::poll(Agent& agent, SiteHost& host, TimePoint now) {
-  bool has_change = received_settings_ && apply_settings(*std::exchange(received_settings_, std::nullopt), now);
+  bool has_change = received_settings_ && apply_settings(*std::exchange(received_settings_, std::nullopt), agent, now);
   if (has_change || now >= next_meter_time_) has_change |= update_meters(host, now);
   if (has_change) update_config(agent, host, now);
   const std::optional<Term> term = agent.get_term();
@@ -70,9 +70,9 @@ TimePoint SiteController::poll(Agent& agent, SiteHost& host, TimePoint now) {
   const SpeedReport speed_report = make_speed_report(now);
   const bool is_urgent = is_new_term || has_change || speed_report != reported_status_.speed_report;
   if (is_urgent || now >= next_status_time_) send_status(agent, is_urgent, now);
-  if (profiles_.get_trial_deadline() != no_deadline) poll_trial(agent, host, now);
+  if (profiles_.get_deadline() != no_deadline) poll_profiles(agent, host, now);
   const bool is_measuring = speed_run_ && !speed_run_->get_step().is_upstream && !speed_report.rate_kbps;
-  return std::min({next_meter_time_, next_status_time_, profiles_.get_trial_deadline(),
+  return std::min({next_meter_time_, next_status_time_, profiles_.get_deadline(),
                    is_measuring ? speed_run_->get_end_time() : no_deadline});
 }
 
@@ -96,13 +96,21 @@ bool SiteController::try_count_speed_datagram(const Agent& agent, ByteView datag
                                         agent.get_channel_status(speed_run_->get_step().channel).received_bytes, now);
 }
 
-// The owner is sent a status at the start of the trial and of each term, so its confirmation proves both directions.
-void SiteController::poll_trial(Agent& agent, SiteHost& host, TimePoint now) {
-  ChannelMask working_channels = 0;
+// The owner is sent a status after each change and in each term, so its confirmation proves both directions.
+SiteConnectivity SiteController::get_connectivity(const Agent& agent) const {
+  SiteConnectivity connectivity{.is_status_confirmed = agent.is_status_confirmed(),
+                                .last_refusal_time = agent.get_last_refusal_time()};
   for (ChannelIndex index = 0; index < config_.uplinks.size(); ++index) {
-    if (agent.get_channel_status(index).is_confirmed) working_channels |= get_channel_bit(index);
+    const UplinkConfig& uplink = config_.uplinks[index];
+    if (uplink.is_enabled() && agent.get_channel_status(index).is_confirmed)
+      connectivity.working_channels |= get_channel_bit(index);
+    if (uplink.closure == ChannelFailure::over_quota) connectivity.capped_channels |= get_channel_bit(index);
   }
-  if (!profiles_.poll_trial(agent.is_status_confirmed(), working_channels, now)) return;
+  return connectivity;
+}
+
+void SiteController::poll_profiles(Agent& agent, SiteHost& host, TimePoint now) {
+  if (!profiles_.poll(get_connectivity(agent), now)) return;
   update_meters(host, now);
   update_config(agent, host, now);
   send_status(agent, /*is_urgent=*/true, now);

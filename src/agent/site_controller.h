@@ -57,9 +57,10 @@ class SiteController {
   bool update_meters(SiteHost& host, TimePoint now);
   void update_config(Agent& agent, SiteHost& host, TimePoint now);
   // Returns whether the profile has changed.
-  bool apply_settings(SiteSettings settings, TimePoint now);
+  bool apply_settings(SiteSettings settings, const Agent& agent, TimePoint now);
   [[nodiscard]] SpeedReport make_speed_report(TimePoint now) const;
-  void poll_trial(Agent& agent, SiteHost& host, TimePoint now);
+  [[nodiscard]] SiteConnectivity get_connectivity(const Agent& agent) const;
+  void poll_profiles(Agent& agent, SiteHost& host, TimePoint now);
   [[nodiscard]] std::vector<QuotaStatus> list_quota_statuses() const;
   [[nodiscard]] double compute_rationed_rate(const Agent& agent) const;
   [[nodiscard]] SiteStatus make_status(const Agent& agent, TimePoint now) const;

@@ -73,14 +73,16 @@ void OwnedBundle::set_rate_plan(RatePlan plan, TimePoint now) {
   announce_policies(now);
 }
 
+// A fallback would give a restricted site the whole Internet.
 void OwnedBundle::announce_policies(TimePoint now) {
   if (link_)
     link_->announce_policies(select_lower_rate(rate_plan_.up_kbps, upstream_throttle_.get_kbps()),
-                             environment_.outage_policy, now);
+                             is_restricted_ ? OutagePolicy() : environment_.outage_policy, now);
 }
 
-void OwnedBundle::set_assignment(SiteAssignment assignment) {
+void OwnedBundle::set_assignment(SiteAssignment assignment, TimePoint now) {
   is_restricted_ = assignment.is_restricted;
+  announce_policies(now);
   site_.set_assignment(std::move(assignment));
   send_site_settings();
 }

@@ -68,7 +68,7 @@ class OwnedBundle final : private LinkListener {
   void set_rate_plan(RatePlan plan, TimePoint now);
   // Tells the agent its upstream rate plan and the outage policy.
   void announce_policies(TimePoint now);
-  void set_assignment(SiteAssignment assignment);
+  void set_assignment(SiteAssignment assignment, TimePoint now);
   // Each returns whether it has sent or posted anything.
   bool send_site_settings() { return link_ && site_.send_settings(*link_, environment_.profiles.get()); }
   bool report_quota_counts(TimePoint now);

@@ -112,8 +112,8 @@ class Worker::Impl {
     bundles_.request_poll(command.bundle_id);
   }
 
-  void handle_command(const SetSiteAssignment& command, TimePoint /*now*/) {
-    if (OwnedBundle* bundle = bundles_.find_bundle(command.bundle_id)) bundle->set_assignment(command.assignment);
+  void handle_command(const SetSiteAssignment& command, TimePoint now) {
+    if (OwnedBundle* bundle = bundles_.find_bundle(command.bundle_id)) bundle->set_assignment(command.assignment, now);
     bundles_.request_poll(command.bundle_id);
   }
 

@@ -49,7 +49,7 @@ class SiteRoutingTest : public PrivateNetworkTest {
   // Returns the output interface of the LAN's IPv4 packets, and that of its IPv6 packets.
   static std::string find_lan_outputs() {
     return run_script(R"sh(for flow in '192.0.2.1 from 172.16.0.9' '2001:db8:9::1 from fd00::9'; do
-                             ip route get $flow iif lan 2>&1 | grep -owE 'bond|wan' || echo none
+                             ip route get $flow iif lan 2>&1 | grep -owE 'bond|wan|sim' || echo none
                            done | xargs echo -n)sh");
   }
 
@@ -102,6 +102,61 @@ TEST_F(SiteRoutingTest, RestoresEachPartOfTheBlock) {
     EXPECT_EQ(find_lan_outputs(), "none none") << command;
     EXPECT_THAT(run_script("ip route get 192.168.0.1 from 172.16.0.9 iif lan"), testing::HasSubstr("dev wan"));
   }
+}
+
+TEST_F(SiteRoutingTest, OverridesTheRoutesThatAModemHasGiven) {
+  config_.uplinks = {{.interface = "wan"}};
+  run_script(R"(ip route add 192.0.2.0/24 via 192.168.0.1 protocol dhcp
+                ip route add 192.0.2.7 via 192.168.0.1
+                ip route add 2001:db8:9::/48 via fe80::1 dev wan protocol ra)");
+  routing_->restore_configuration();
+  EXPECT_EQ(find_lan_outputs(), "none none");
+  routing_->set_addresses(dual_stack_addresses, TimePoint());
+  EXPECT_EQ(find_lan_outputs(), "bond bond");
+  for (const std::string flow :
+       {"192.0.2.1", "192.0.2.7 from 172.16.0.9 iif lan", "192.168.0.1 from 172.16.0.9 iif lan"})
+    EXPECT_THAT(run_script("ip route get " + flow), testing::HasSubstr("dev wan"));
+  const InterfaceMonitor monitor(InterfaceMonitor::Scope::with_routes);
+  routing_->restore_configuration();
+  pollfd descriptor{.fd = monitor.get_descriptor(), .events = POLLIN};
+  EXPECT_EQ(poll(&descriptor, 1, 0), 0) << "a notification would repeat the call without end";
+  routing_->poll({TimePoint(1s), OutagePolicy{5}}, TimePoint(6s));
+  EXPECT_EQ(find_lan_outputs(), "wan wan");
+  routing_->poll({TimePoint(7s), OutagePolicy{5}}, TimePoint(7s));
+  routing_->handle_stop();
+  EXPECT_EQ(run_script(
+                "for family in -4 -6; do ip $family rule; ip $family route show table all; done | grep -c 470 || true"),
+            "0\n");
+}
+
+TEST_F(SiteRoutingTest, ReachesOtherSitesWithinACarriersNetwork) {
+  config_.uplinks = {{.interface = "wan"}};
+  run_script("ip address add 100.100.7.9/10 dev wan; ip route add default via 100.100.7.1 metric 9");
+  routing_->set_addresses(dual_stack_addresses, TimePoint());
+  EXPECT_THAT(run_script("ip route get 100.64.0.3"), testing::HasSubstr("dev bond"));
+  EXPECT_THAT(run_script("ip route get 100.64.0.3 from 172.16.0.9 iif lan"), testing::HasSubstr("dev bond"));
+  EXPECT_THAT(run_script("ip route get 100.100.7.1"), testing::HasSubstr("dev wan"));
+  routing_->set_addresses(std::nullopt, TimePoint());
+  EXPECT_THAT(run_script("ip route get 100.64.0.3"), testing::HasSubstr("dev wan"));
+}
+
+TEST_F(SiteRoutingTest, AFallbackAvoidsAClosedUplink) {
+  run_script(R"(ip link add sim up type veth peer name sim-peer; ip link set sim-peer up
+                ip address add 192.168.1.2/24 dev sim; ip route add default via 192.168.1.1 metric 200)");
+  config_.uplinks = {{.interface = "wan", .closure = ChannelFailure::over_quota},
+                     {.interface = "sim", .closure = ChannelFailure::over_quota}};
+  const OwnerContact contact{TimePoint(1s), OutagePolicy{5}};
+  routing_->poll(contact, TimePoint(60s));
+  EXPECT_EQ(routing_->get_lan_route(), LanRoute::blocked);
+  config_.uplinks[1].closure = ChannelFailure::none;
+  routing_->poll(contact, TimePoint(61s));
+  EXPECT_EQ(routing_->get_lan_route(), LanRoute::blocked);
+  routing_->poll(contact, TimePoint(65s));
+  EXPECT_EQ(find_lan_outputs(), "sim none");
+  EXPECT_THAT(run_script("ip route get 172.16.0.9 from 192.0.2.1 iif sim"), testing::HasSubstr("dev lan"));
+  config_.uplinks[0].closure = ChannelFailure::none;
+  routing_->restore_configuration();
+  EXPECT_EQ(find_lan_outputs(), "wan wan");
 }
 
 TEST_F(SiteRoutingTest, RemovedSubscriberGivesUpItsPrefix) {

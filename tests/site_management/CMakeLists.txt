@@ -1,1 +1,2 @@
-stackbond_add_tests(site_management stackbond_agent_daemon stackbond_provisioning)
+stackbond_add_tests(site_management stackbond_agent_daemon stackbond_provisioning stackbond_gateway stackbond_server)
+target_sources(site_management_tests PRIVATE ../bad_input/wired_group.cpp)

@@ -82,6 +82,10 @@ TEST(ApplyProfileTest, RefusesEachBadKeyWithItsLineAndCause) {
   }
 }
 
+SiteConnectivity make_service(ChannelMask working_channels) {
+  return {.is_status_confirmed = true, .working_channels = working_channels};
+}
+
 class ProfileTrackerTest : public testing::Test {
  protected:
   // Passes the record through its file.
@@ -89,12 +93,25 @@ class ProfileTrackerTest : public testing::Test {
     const ConfigFile file("state", format_profile_record(BundleId{1}, tracker.get_record()));
     EXPECT_EQ(parse_profile_record(BundleId{1}, file), tracker.get_record());
     EXPECT_EQ(parse_profile_record(BundleId{2}, file), ProfileRecord());
-    tracker = {local_config, parse_profile_record(BundleId{1}, file)};
+    tracker = {local_config, parse_profile_record(BundleId{1}, file), now};
   }
 
   void prove_profile(const SiteProfile& profile) {
-    ASSERT_TRUE(tracker.handle_profile(profile, now));
-    ASSERT_TRUE(tracker.poll_trial(/*has_service=*/true, 1, now));
+    ASSERT_TRUE(tracker.handle_profile(profile, {}, now));
+    ASSERT_TRUE(tracker.poll(make_service(0b11), now));
+  }
+
+  // Polls once a second.
+  void run_for(Duration duration, const SiteConnectivity& connectivity) {
+    for (const TimePoint end_time = now + duration; now < end_time;) tracker.poll(connectivity, now += 1s);
+  }
+
+  // Has an empty name for each closed channel.
+  [[nodiscard]] std::vector<std::string> list_open_interfaces() const {
+    std::vector<std::string> interfaces;
+    for (const UplinkConfig& uplink : tracker.get_config().uplinks)
+      interfaces.push_back(uplink.is_enabled() ? uplink.interface : "");
+    return interfaces;
   }
 
   [[nodiscard]] Duration get_batch_delay() const { return tracker.get_config().options.link.batch_delay; }
@@ -102,7 +119,7 @@ class ProfileTrackerTest : public testing::Test {
   const SiteProfile first{"lte", 1, "# \"Café\" '''\n\tbatch_delay_ms = 1\n"};
   const SiteProfile second{"lte", 2, "batch_delay_ms = 2\n[[channels]]\ninterface = 'wan0'\nenabled = false"};
   TimePoint now{1s};
-  ProfileTracker tracker{make_local_config(), {}};
+  ProfileTracker tracker{make_local_config(), {}, now};
 };
 
 TEST_F(ProfileTrackerTest, KeepsAProvenProfileThroughARebootUntilItIsRemoved) {
@@ -110,7 +127,7 @@ TEST_F(ProfileTrackerTest, KeepsAProvenProfileThroughARebootUntilItIsRemoved) {
   reboot();
   EXPECT_EQ(get_batch_delay(), 1ms);
   EXPECT_EQ(tracker.get_result(), (ProfileResult{first.compute_id(), ProfileState::applied}));
-  EXPECT_FALSE(tracker.handle_profile(first, now));
+  EXPECT_FALSE(tracker.handle_profile(first, {}, now));
   prove_profile({});
   reboot();
   EXPECT_EQ(get_batch_delay(), LinkOptions().batch_delay);
@@ -119,12 +136,12 @@ TEST_F(ProfileTrackerTest, KeepsAProvenProfileThroughARebootUntilItIsRemoved) {
 
 TEST_F(ProfileTrackerTest, RollsBackAfterTheTimeoutAndTriesOnlyANewVersion) {
   prove_profile(first);
-  tracker.handle_profile(second, now);
-  EXPECT_FALSE(tracker.poll_trial(/*has_service=*/false, 0, now + 60s - 1ms));
+  tracker.handle_profile(second, {}, now);
+  EXPECT_FALSE(tracker.poll({}, now + 60s - 1ms));
   EXPECT_EQ(get_batch_delay(), 2ms);
-  EXPECT_TRUE(tracker.poll_trial(/*has_service=*/false, 0, now + 60s));
+  EXPECT_TRUE(tracker.poll({}, now + 60s));
   reboot();
-  EXPECT_FALSE(tracker.handle_profile(second, now));
+  EXPECT_FALSE(tracker.handle_profile(second, {}, now));
   EXPECT_EQ(get_batch_delay(), 1ms);
   EXPECT_EQ(tracker.get_result(),
             (ProfileResult{second.compute_id(), ProfileState::rolled_back, "the site had no service for 60 s"}));
@@ -133,47 +150,117 @@ TEST_F(ProfileTrackerTest, RollsBackAfterTheTimeoutAndTriesOnlyANewVersion) {
 }
 
 TEST_F(ProfileTrackerTest, AnOutageRollsBackOnlyAProfileThatCanBeItsCause) {
+  // The outage ends on wan0, 2 s after the trial's deadline.
   const std::map<std::string, ProfileState> states{{"kind = 'dsl'\ncarrier = 'Telco'", ProfileState::applied},
                                                    {"policy = 'backup'\nquota_gb = 1", ProfileState::applied},
-                                                   {"quota_gb = 1\nover_quota = 'off'", ProfileState::rolled_back},
+                                                   {"quota_gb = 1\nover_quota = 'off'", ProfileState::applied},
                                                    {"gateway = '192.0.2.1'", ProfileState::rolled_back},
                                                    {"enabled = false", ProfileState::rolled_back},
-                                                   {"[[channels]]\ninterface = 'wan9'", ProfileState::rolled_back}};
+                                                   {"[[channels]]\ninterface = 'wan9'", ProfileState::applied}};
   for (const auto& [keys, state] : states) {
     prove_profile(first);
-    tracker.handle_profile({"lte", 2, "[[channels]]\ninterface = 'wan0'\n" + keys}, now);
-    if (!tracker.poll_trial(/*has_service=*/false, 0, now += 60s)) {
-      EXPECT_GT(tracker.get_trial_deadline(), now);
-      EXPECT_TRUE(tracker.poll_trial(/*has_service=*/true, 1, now += 1s));
-    }
+    tracker.handle_profile({"lte", 2, "[[channels]]\ninterface = 'wan0'\n" + keys}, {}, now);
+    run_for(62s, {});
+    run_for(5s, make_service(1));
     EXPECT_EQ(tracker.get_result().state, state) << keys;
     prove_profile({});
   }
 }
 
-TEST_F(ProfileTrackerTest, ARebootEndsATrial) {
+TEST_F(ProfileTrackerTest, ARebootEndsATrialUntilTheSiteHasService) {
   prove_profile(first);
-  tracker.handle_profile(second, now);
+  tracker.handle_profile(second, {}, now);
   reboot();
   EXPECT_EQ(get_batch_delay(), 1ms);
-  EXPECT_TRUE(tracker.handle_profile(second, now));
+  run_for(2s, make_service(0b11));
+  EXPECT_EQ(tracker.get_result(), (ProfileResult{second.compute_id(), ProfileState::applied}));
+}
+
+TEST_F(ProfileTrackerTest, DialsOnTheChannelsOfARolledBackProfileWhileItHasNoService) {
+  prove_profile({"lte", 1, "[[channels]]\ninterface = 'wan1'\nenabled = false"});
+  tracker.handle_profile(second, {}, now);
+  run_for(60s, {});
+  run_for(5s, make_service(0b01));
+  EXPECT_THAT(list_open_interfaces(), ElementsAre("wan0", ""));
+  reboot();
+  run_for(search_step_duration, {});
+  EXPECT_THAT(list_open_interfaces(), ElementsAre("wan0", "wan1"));
+  run_for(2s, make_service(0b10));
+  EXPECT_THAT(list_open_interfaces(), ElementsAre("", "wan1"));
+  EXPECT_EQ(tracker.get_result().state, ProfileState::applied);
+}
+
+TEST_F(ProfileTrackerTest, ARefusalIsNoFailure) {
+  tracker.handle_profile(second, {}, now);
+  for (int count = 0; count < 30; ++count) run_for(8s, {.last_refusal_time = now});
+  EXPECT_THAT(list_open_interfaces(), ElementsAre("", "wan1"));
+  EXPECT_EQ(tracker.get_result().state, ProfileState::pending);
+}
+
+TEST_F(ProfileTrackerTest, ARollbackKeepsTheCapsOfBothProfiles) {
+  prove_profile({"lte", 1, "[[channels]]\ninterface = 'wan0'\nquota_gb = 1"});
+  tracker.handle_profile({"lte", 2, second.text + "\n[[channels]]\ninterface = 'wan1'\nquota_gb = 2"}, {}, now);
+  run_for(60s, {});
+  reboot();
+  EXPECT_EQ(tracker.get_result().state, ProfileState::rolled_back);
+  EXPECT_EQ(tracker.get_config().uplinks[0].quota.quota_bytes, 1'000'000'000);
+  EXPECT_EQ(tracker.get_config().uplinks[1].quota.quota_bytes, 2'000'000'000);
+}
+
+TEST_F(ProfileTrackerTest, AnAddedChannelThatIsClosedOrKnownNeedNotWork) {
+  const std::string channel = "[[channels]]\ninterface = 'wan9'\n";
+  prove_profile({"lte", 1, channel + "enabled = false"});
+  prove_profile({"lte", 2, channel});
+  prove_profile({});
+  tracker.handle_profile({"lte", 3, channel + "quota_gb = 1\nover_quota = 'off'"}, {}, now);
+  tracker.poll({.is_status_confirmed = true, .working_channels = 0b001, .capped_channels = 0b100}, now);
+  EXPECT_EQ(tracker.get_result().state, ProfileState::applied);
+}
+
+TEST_F(ProfileTrackerTest, AnotherInterfaceGetsAnUnusedIndexOrTheOldestOne) {
+  const auto prove_modem = [this](uint32_t number) {
+    prove_profile({"lte", number, fmt::format("{}\n[[channels]]\ninterface = 'usb{}'", second.text, number)});
+  };
+  prove_modem(1);
+  prove_modem(2);
+  EXPECT_THAT(list_open_interfaces(), ElementsAre("", "wan1", "", "usb2"));
+  for (uint32_t number = 3; number <= 7; ++number) prove_modem(number);
+  EXPECT_THAT(list_open_interfaces(), ElementsAre("", "wan1", "usb7"));
+}
+
+// The agent of release 0.4.0 has written these files.
+TEST_F(ProfileTrackerTest, OpensTheFilesOfAnEarlierRelease) {
+  const std::filesystem::path directory = STACKBOND_SOURCE_DIRECTORY "/tests/site_management/release_0.4.0";
+  const ProfileRecord record = parse_profile_record(BundleId{1}, ConfigFile(directory / "stackbond0.state.profile"));
+  tracker = {make_local_config(), record, now};
+  EXPECT_EQ(tracker.get_record(), record);
+  EXPECT_EQ(tracker.get_config().uplinks[1].carrier, "Telefónica");
+  EXPECT_EQ(tracker.get_result(),
+            (ProfileResult{SiteProfile{"lte", 2, "[[channels]]\ninterface = \"wan9\"\n"}.compute_id(),
+                           ProfileState::rolled_back, "none of its channels worked for 60 s"}));
+  const QuotaRecords quotas = parse_quota_records(BundleId{1}, ConfigFile(directory / "stackbond0.state.quota"));
+  EXPECT_EQ(quotas.at("wan1").used_bytes, 20431490);
+  const ConfigFile new_file("state", format_quota_records(BundleId{1}, quotas));
+  EXPECT_EQ(parse_quota_records(BundleId{1}, new_file), quotas);
+  EXPECT_THAT(parse_quota_records(BundleId{2}, new_file), testing::IsEmpty());
 }
 
 TEST_F(ProfileTrackerTest, AProfileWithOnlyAddedChannelsNeedsOneOfThem) {
   for (const bool does_added_channel_work : {false, true}) {
-    tracker.handle_profile({"lte", 1U + does_added_channel_work, "[[channels]]\ninterface = 'wan9'"}, now);
-    EXPECT_FALSE(tracker.poll_trial(/*has_service=*/true, 0b011, now));
-    EXPECT_TRUE(tracker.poll_trial(/*has_service=*/true, does_added_channel_work ? 0b100 : 0b011, now += 60s));
+    tracker.handle_profile({"lte", 1U + does_added_channel_work, "[[channels]]\ninterface = 'wan9'"}, {}, now);
+    EXPECT_FALSE(tracker.poll(make_service(0b011), now));
+    EXPECT_TRUE(tracker.poll(make_service(does_added_channel_work ? 0b100 : 0b011), now += 60s));
     EXPECT_EQ(tracker.get_result().state, does_added_channel_work ? ProfileState::applied : ProfileState::rolled_back);
   }
 }
 
 TEST_F(ProfileTrackerTest, AFailedProfileChangesNothing) {
   prove_profile(first);
-  tracker.handle_profile(second, now);
-  tracker.handle_profile({"lte", 3, "batch_delay_ms = 3\nkey_of_a_later_release = 1"}, now);
+  tracker.handle_profile(second, {}, now);
+  tracker.handle_profile({"lte", 3, "batch_delay_ms = 3\nkey_of_a_later_release = 1"}, {}, now);
   EXPECT_EQ(get_batch_delay(), 1ms);
-  EXPECT_EQ(tracker.get_trial_deadline(), no_deadline);
+  run_for(2 * profile_trial_timeout, make_service(0b11));
+  EXPECT_EQ(get_batch_delay(), 1ms);
   EXPECT_THAT(tracker.get_result(),
               testing::FieldsAre(testing::_, ProfileState::failed, "lte:2: key_of_a_later_release: unknown key"));
 }

@@ -43,7 +43,9 @@ class QuotaMeterTest : public testing::Test {
 
   // Passes `record` through its file.
   void restart_agent(const QuotaRecord& record) {
-    meter = QuotaMeter(parse_quota_records(ConfigFile("state", format_quota_records({{"wan.1", record}}))).at("wan.1"));
+    meter = QuotaMeter(
+        parse_quota_records(BundleId{1}, ConfigFile("state", format_quota_records(BundleId{1}, {{"wan.1", record}})))
+            .at("wan.1"));
   }
 
   [[nodiscard]] uint64_t get_used_bytes() const { return meter.get_record().used_bytes; }

@@ -201,6 +201,7 @@ class AgentDaemon final : private AgentListener, private SiteHost {
   }
 
   TimePoint poll_and_flush() {
+    if (std::exchange(has_ended_session_, false)) site_routing_.set_addresses(std::nullopt, read_monotonic_clock());
     const TimePoint controller_deadline = controller_.poll(agent_, *this, read_monotonic_clock());
     if (read_monotonic_clock() >= next_refresh_time_) refresh_uplinks();
     const TimePoint now = read_monotonic_clock();
@@ -270,6 +271,7 @@ class AgentDaemon final : private AgentListener, private SiteHost {
 
   void handle_session_started(const SubscriberAddresses& addresses) override {
     spdlog::info("a session has started");
+    has_ended_session_ = false;
     logged_refusal_.reset();
     site_routing_.set_addresses(addresses, read_monotonic_clock());
   }
@@ -277,7 +279,7 @@ class AgentDaemon final : private AgentListener, private SiteHost {
   void handle_session_ended() override {
     spdlog::warn("the session has ended");
     flush_delivered_packets();
-    site_routing_.set_addresses(std::nullopt, read_monotonic_clock());
+    has_ended_session_ = true;
   }
 
   void handle_lease_expired() override {
@@ -357,6 +359,9 @@ class AgentDaemon final : private AgentListener, private SiteHost {
   TimePoint last_refusal_time_;
   // The latest refusal concerned the bundle, and not only one channel's join.
   bool is_resumption_refusal_ = false;
+  // The next poll removes the addresses, unless another session has started. Their removal deletes the kernel's
+  // translations of the LAN's connections.
+  bool has_ended_session_ = false;
   bool is_stopping_ = false;
   // The packets read after the stop signal. The next agent reports them as queue drops.
   uint64_t shutdown_drop_count_ = 0;

@@ -14,13 +14,24 @@ constexpr std::string_view state_file_heading = "# Written by stackbond-agent.\n
 // The year 9999.
 constexpr int64_t max_stored_time_s = 253'402'300'799;
 
+std::string format_stored_profile(const SiteProfile& profile) {
+  return fmt::format("name = {}\nversion = {}\ntext = {}\n", quote_toml_string(profile.name), profile.version,
+                     quote_toml_string(profile.text));
+}
+
+SiteProfile parse_stored_profile(const ConfigValue& table) {
+  SiteProfile profile{table.get("name").to_string(), table.get("version").to_integer<uint32_t>(),
+                      table.get("text").to_string()};
+  if (profile.text.size() > max_document_size) table.get("text").throw_error("exceeds a document's size");
+  return profile;
+}
+
 }  // namespace
 
 std::string format_profile_record(BundleId bundle_id, const ProfileRecord& record) {
-  const SiteProfile& profile = record.proven_profile;
-  std::string text = fmt::format("{}subscriber_id = {}\nname = {}\nversion = {}\ntext = {}\n", state_file_heading,
-                                 to_underlying(bundle_id), quote_toml_string(profile.name), profile.version,
-                                 quote_toml_string(profile.text));
+  std::string text = fmt::format("{}subscriber_id = {}\n{}", state_file_heading, to_underlying(bundle_id),
+                                 format_stored_profile(record.proven_profile));
+  if (record.received_profile) text += "\n[received]\n" + format_stored_profile(*record.received_profile);
   if (!record.rollback) return text;
   return text + fmt::format("\n[rollback]\nprofile_id = {}\nerror = {}\n",
                             static_cast<int64_t>(record.rollback->profile_id),
@@ -30,9 +41,8 @@ std::string format_profile_record(BundleId bundle_id, const ProfileRecord& recor
 ProfileRecord parse_profile_record(BundleId bundle_id, const ConfigFile& file) {
   const ConfigValue root = file.get_root();
   if (BundleId{root.get("subscriber_id").to_integer<uint32_t>()} != bundle_id) return {};
-  ProfileRecord record{
-      {root.get("name").to_string(), root.get("version").to_integer<uint32_t>(), root.get("text").to_string()}};
-  if (record.proven_profile.text.size() > max_document_size) root.get("text").throw_error("exceeds a document's size");
+  ProfileRecord record{parse_stored_profile(root)};
+  if (const auto table = root.find("received")) record.received_profile = parse_stored_profile(*table);
   if (const auto table = root.find("rollback")) {
     record.rollback = {static_cast<ProfileId>(table->get("profile_id").to_integer()), ProfileState::rolled_back,
                        to_printable_utf8(table->get("error").to_string(), max_profile_error_size)};
@@ -40,19 +50,25 @@ ProfileRecord parse_profile_record(BundleId bundle_id, const ConfigFile& file) {
   return record;
 }
 
-std::string format_quota_records(const QuotaRecords& records) {
+std::string format_quota_records(BundleId bundle_id, const QuotaRecords& records) {
   std::string text(state_file_heading);
   for (const auto& [interface, record] : records) {
-    text += fmt::format("\n[{}]\nused_bytes = {}\nunix_time_s = {}\ncounter_series_id = {}\ncounter_bytes = {}\n",
-                        quote_toml_string(interface), record.used_bytes, record.time.time_since_epoch().count(),
-                        static_cast<int64_t>(record.counter.series_id), static_cast<int64_t>(record.counter.bytes));
+    text += fmt::format(
+        "\n[{}]\nsubscriber_id = {}\nused_bytes = {}\nunix_time_s = {}\ncounter_series_id = {}\n"
+        "counter_bytes = {}\n",
+        quote_toml_string(interface), to_underlying(bundle_id), record.used_bytes,
+        record.time.time_since_epoch().count(), static_cast<int64_t>(record.counter.series_id),
+        static_cast<int64_t>(record.counter.bytes));
   }
   return text;
 }
 
-QuotaRecords parse_quota_records(const ConfigFile& file) {
+QuotaRecords parse_quota_records(BundleId bundle_id, const ConfigFile& file) {
   QuotaRecords records;
   for (const auto& [interface, table] : file.get_root().get_entries()) {
+    // Release 0.4.0 wrote no subscriber_id.
+    const auto subscriber_id = table.find("subscriber_id");
+    if (subscriber_id && BundleId{subscriber_id->to_integer<uint32_t>()} != bundle_id) continue;
     records[interface] = {table.get("used_bytes").to_integer<uint64_t>(0, QuotaRecord::max_used_bytes),
                           WallSeconds(table.get("unix_time_s").to_integer<int64_t>(0, max_stored_time_s) * 1s),
                           {static_cast<uint64_t>(table.get("counter_series_id").to_integer()),

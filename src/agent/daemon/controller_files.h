@@ -13,9 +13,9 @@ std::string format_profile_record(BundleId bundle_id, const ProfileRecord& recor
 // Returns an empty record for the file of another subscriber.
 ProfileRecord parse_profile_record(BundleId bundle_id, const ConfigFile& file);
 
-// The counts belong to the modems, so they outlast a change of the subscriber.
-std::string format_quota_records(const QuotaRecords& records);
-QuotaRecords parse_quota_records(const ConfigFile& file);
+std::string format_quota_records(BundleId bundle_id, const QuotaRecords& records);
+// Omits the counts of another subscriber.
+QuotaRecords parse_quota_records(BundleId bundle_id, const ConfigFile& file);
 
 std::string format_delegation_record(const DelegationRecord& record);
 DelegationRecord parse_delegation_record(const ConfigFile& file);

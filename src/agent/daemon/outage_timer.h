@@ -37,6 +37,7 @@ class OutageTimer {
 
   void handle_contact(const OwnerContact& contact);
   void handle_refusal(RefusalReason reason, TimePoint now);
+  void restart_delay(TimePoint now) { last_answer_time_ = now; }
   void set_ipv6_prefix(uint64_t prefix) { record_.ipv6_prefix = prefix; }
 
   // Returns no_deadline if the site must not fall back.
@@ -45,7 +46,7 @@ class OutageTimer {
 
  private:
   OutageRecord record_;
-  // Of an owner, or of a refusal that set `is_refused`.
+  // Of an owner, of a refusal that set `is_refused`, or of restart_delay().
   TimePoint last_answer_time_;
   // For how long owners have been heard without a policy.
   Duration time_without_policy_{};

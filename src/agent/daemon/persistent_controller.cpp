@@ -9,8 +9,10 @@ PersistentController::PersistentController(const AgentConfig& local_config, Time
           open_record_file<ProfileRecord>(local_config.state_path.string() + ".profile",
                                           std::bind_front(parse_profile_record, local_config.options.bundle_id),
                                           std::bind_front(format_profile_record, local_config.options.bundle_id))),
-      quota_file_(open_record_file<QuotaRecords>(local_config.state_path.string() + ".quota", parse_quota_records,
-                                                 format_quota_records)),
+      quota_file_(
+          open_record_file<QuotaRecords>(local_config.state_path.string() + ".quota",
+                                         std::bind_front(parse_quota_records, local_config.options.bundle_id),
+                                         std::bind_front(format_quota_records, local_config.options.bundle_id))),
       controller_(local_config, profile_file_.get_record(), quota_file_.get_record(), now) {}
 
 PersistentController::~PersistentController() {

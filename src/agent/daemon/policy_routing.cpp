@@ -67,7 +67,7 @@ std::optional<KernelRoute> find_default_route(const UplinkConfig& uplink, unsign
     if (main_route != main_routes.end()) route.preferred_source = main_route->preferred_source;
     return route;
   };
-  if (has_gateway(uplink, is_ipv4)) return make_route(uplink);
+  if (has_gateway(uplink, is_ipv4) && !uplink.prefers_default_route) return make_route(uplink);
   std::optional<KernelRoute> best;
   for (const KernelRoute& route : main_routes) {
     if (!is_default_route(route, is_ipv4) || route.interface_index != interface_index) continue;
@@ -366,7 +366,7 @@ void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, boo
       if (!is_own && route.prefix_length == 1) continue;
       if (is_own || !excluded_indexes.contains(route.interface_index)) table.add_route(route, !is_own || !is_ipv4);
     }
-    if (is_fallback_enabled_ && default_route->table_id != Netlink::main_table_id) {
+    if (is_fallback_enabled_ && uplink.is_enabled() && default_route->table_id != Netlink::main_table_id) {
       fallback_routes.try_emplace({config_.options.channel_policies[index], !has_gateway(uplink, is_ipv4)},
                                   KernelRoute{Netlink::main_table_id, default_route->destination, 0,
                                               state.interface_index, default_route->gateway, get_fallback_metric()});

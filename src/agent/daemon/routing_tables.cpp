@@ -70,6 +70,9 @@ int append_route(const nlmsghdr* message, void* output) {
   read_attribute(find_attribute<rtmsg>(message, RTA_PRIORITY), route.metric);
   if (header.rtm_type == RTN_UNICAST) read_attribute(find_attribute<rtmsg>(message, RTA_OIF), route.interface_index);
   route.router_preference = read_router_preference(message);
+  route.is_learned =
+      route.table_id == Netlink::main_table_id &&
+      (header.rtm_protocol == RTPROT_KERNEL || header.rtm_protocol == RTPROT_DHCP || header.rtm_protocol == RTPROT_RA);
   route.is_unreachable = header.rtm_type == RTN_UNREACHABLE;
   route.gateway = read_gateway(find_attribute<rtmsg>(message, RTA_GATEWAY), find_attribute<rtmsg>(message, RTA_VIA));
   if (const ByteView source = find_attribute<rtmsg>(message, RTA_PREFSRC); !source.empty())

@@ -31,6 +31,8 @@ struct KernelRoute {
   std::optional<IpAddress> preferred_source;
   // In a listed IPv6 route, the router preference of RFC 4191: -1 is low, and 1 is high.
   int router_preference = 0;
+  // In a listed route of the main table: it comes from an address, from DHCP or from a router advertisement.
+  bool is_learned = false;
 
   friend auto operator<=>(const KernelRoute&, const KernelRoute&) = default;
 };

@@ -47,6 +47,19 @@ SiteRouting::SiteRouting(const AgentConfig& config, SiteInterface& site_interfac
   restore_configuration();
 }
 
+void SiteRouting::handle_stop() {
+  const bool is_refused = timer_.get_record().is_refused;
+  set_forwarding_blocked(config_, is_refused, failure_log_);
+  update_route_overrides(is_refused ? std::optional(LanRoute::blocked) : std::nullopt);
+}
+
+void SiteRouting::update_route_overrides(std::optional<LanRoute> lan_route) {
+  const std::vector<IpPrefix>& addresses = site_interface_.get_addresses();
+  const bool has_ipv4_address = !addresses.empty() && addresses.front().address.is_ipv4();
+  set_route_overrides(config_, lan_route, site_interface_.get_device().get_interface_index(),
+                      has_ipv4_address ? std::optional(addresses.front().address) : std::nullopt, failure_log_);
+}
+
 void SiteRouting::set_addresses(const std::optional<SubscriberAddresses>& addresses, TimePoint now) {
   has_addresses_ = addresses.has_value();
   if (addresses) {
@@ -56,12 +69,14 @@ void SiteRouting::set_addresses(const std::optional<SubscriberAddresses>& addres
     site_interface_.remove_addresses();
   }
   update_lan_route(now);
+  update_route_overrides(lan_route_);
   update_lan_prefix();
 }
 
 void SiteRouting::restore_configuration() {
   set_forwarding_blocked(config_, lan_route_ != LanRoute::uplink, failure_log_);
   site_interface_.restore_configuration();
+  update_route_overrides(lan_route_);
   if (lan_interface_ != config_.lan_interface) change_lan_address(&Netlink::remove_address);
   lan_interface_ = config_.lan_interface;
   update_lan_prefix();
@@ -94,12 +109,16 @@ TimePoint SiteRouting::poll(const OwnerContact& contact, TimePoint now) {
 }
 
 void SiteRouting::update_lan_route(TimePoint now) {
+  // The data caps have closed every channel, so the silence says nothing about the group.
+  if (!config_.uplinks.empty() && std::ranges::none_of(config_.uplinks, &UplinkConfig::is_enabled))
+    timer_.restart_delay(now);
   const LanRoute route = now >= timer_.get_fallback_time() ? LanRoute::uplink
                          : has_addresses_                  ? LanRoute::bundle
                                                            : LanRoute::blocked;
   const LanRoute previous = std::exchange(lan_route_, route);
   if (route == previous) return;
   site_interface_.set_routes_enabled(route != LanRoute::uplink);
+  update_route_overrides(route);
   set_forwarding_blocked(config_, route != LanRoute::uplink, failure_log_);
   if (route == LanRoute::uplink) {
     spdlog::warn("the site has had no service for {} s, and falls back to its uplinks",

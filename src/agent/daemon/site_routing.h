@@ -4,12 +4,10 @@
 #include "agent/daemon/forwarding_block.h"
 #include "agent/daemon/outage_timer.h"
 #include "agent/daemon/record_file.h"
+#include "agent/daemon/route_overrides.h"
 #include "agent/daemon/site_interface.h"
 
 namespace stackbond {
-
-// Where the LAN's packets for the configured routes go.
-STACKBOND_NAMED_ENUM(LanRoute, blocked, bundle, uplink);
 
 // Applies the session's addresses and the outage policy to the router's routes and its LAN interface.
 class SiteRouting {
@@ -21,7 +19,7 @@ class SiteRouting {
   ~SiteRouting() { record_file_.poll(timer_.get_record(), distant_past); }
 
   // Lifts the forwarding block, unless the subscriber is refused. Any other exit of the agent leaves the block.
-  void handle_stop() { set_forwarding_blocked(config_, timer_.get_record().is_refused, failure_log_); }
+  void handle_stop();
 
   // Nothing means that the site has no session, or that its lease has expired.
   void set_addresses(const std::optional<SubscriberAddresses>& addresses, TimePoint now);
@@ -44,6 +42,7 @@ class SiteRouting {
 
  private:
   void update_lan_route(TimePoint now);
+  void update_route_overrides(std::optional<LanRoute> lan_route);
   void update_lan_prefix();
   void change_lan_address(void (Netlink::*operation)(unsigned, const IpPrefix&));
 
