@@ -7,6 +7,7 @@
 #include "server/forwarded_batch.h"
 #include "server/ingress_table.h"
 #include "server/request_limiter.h"
+#include "wire/channel_transport.h"
 #include "wire/handshake.h"
 
 namespace stackbond {
@@ -51,7 +52,8 @@ class Worker::Impl {
     if (header->type != DatagramType::data && queue_delay > max_request_delay) return count_drop(DropReason::overload);
     if (header->type == DatagramType::stall_report) return handle_stall_report(path, *header, datagram, now);
     if (header->type != DatagramType::data) return handle_handshake_datagram(path, *header, datagram, now);
-    const bool is_admitted = ingress_.refresh_slot(*header, path.remote.address, now);
+    const bool is_admitted =
+        has_transport_room(path, *header) && ingress_.refresh_slot(*header, path.remote.address, now);
     TunnelRecord record{is_admitted ? TunnelRecordKind::forward : TunnelRecordKind::forward_unadmitted, path, datagram};
     record.add_queue_delay(queue_delay);
     if (transport_.is_active_peer(header->owner)) {
@@ -200,8 +202,9 @@ class Worker::Impl {
     if (verdict == RequestLimiter::Verdict::challenge) return send_cookie_challenge(path, header, datagram, now);
     if (verdict == RequestLimiter::Verdict::drop || !control_queue_.has_room_for_join())
       return count_drop(DropReason::overload);
-    control_queue_.post_event(SiteRequestReceived{options_.server_id, path, Bytes(datagram.begin(), datagram.end()),
-                                                  is_join && !ingress_.can_admit_channel(header)});
+    control_queue_.post_event(
+        SiteRequestReceived{options_.server_id, path, Bytes(datagram.begin(), datagram.end()),
+                            is_join && !(has_transport_room(path, header) && ingress_.can_admit_channel(header))});
   }
 
   void handle_stall_report(const DatagramPath& path, const ChannelHeader& header, ByteView datagram, TimePoint now) {
@@ -278,8 +281,14 @@ class Worker::Impl {
     bundles_.record_datagram(header.bundle_id);
   }
 
+  [[nodiscard]] bool has_transport_room(const DatagramPath& path, const ChannelHeader& header) const {
+    return get_transport(path) != ChannelTransport::tcp ||
+           environment_.has_room_for_tcp_channel(header.bundle_id, header.channel);
+  }
+
   TunnelRecordKind admit_channel(const ChannelHeader& header, const DatagramPath& path, TimePoint now) {
-    if (ingress_.try_admit_channel(header, path.remote.address, now)) return TunnelRecordKind::forward;
+    if (has_transport_room(path, header) && ingress_.try_admit_channel(header, path.remote.address, now))
+      return TunnelRecordKind::forward;
     ++status_.counters[WorkerCounter::channels_refused];
     return TunnelRecordKind::forward_refused;
   }

@@ -28,6 +28,8 @@ struct WorkerEnvironment {
   std::function<uint32_t()> read_tunnel_drop_count = [] { return 0; };
   // The bundle has a call. Until the given time, its site's datagrams should reach the worker before the others.
   std::function<void(BundleId, TimePoint)> prioritize_bundle = [](BundleId, TimePoint) {};
+  // Returns whether this channel has one of the worker's share of max_tcp_channels, or one is free.
+  std::function<bool(BundleId, ChannelIndex)> has_room_for_tcp_channel = [](BundleId, ChannelIndex) { return true; };
 };
 
 // The data plane of one thread. It forwards and owns the bundles whose identifier modulo the worker count is its index.

@@ -43,6 +43,9 @@ class TcpChannelTable final : public DatagramSender {
 
   // The listener's thread is the producer.
   MessageQueue<AcceptedConnection>& get_new_connections() { return new_connections_; }
+  [[nodiscard]] bool has_room(BundleId bundle_id, ChannelIndex channel) const {
+    return verified_.size() < limits_.max_verified_count || by_channel_.contains(ChannelKey(bundle_id, channel));
+  }
   // A datagram for a connection that no longer exists is dropped.
   MutableByteView append_datagram(const DatagramPath& path, size_t size) override;
   // Writes the appended datagrams and closes expired connections. Returns the next deadline.

@@ -82,7 +82,8 @@ WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, 
                .prioritize_bundle =
                    [this](BundleId bundle_id, TimePoint end_time) {
                      for (WorkerEndpoint& endpoint : site_endpoints_) endpoint.prioritize_bundle(bundle_id, end_time);
-                   }}) {
+                   },
+               .has_room_for_tcp_channel = std::bind_front(&TcpChannelTable::has_room, &tcp_channels_)}) {
   for (UdpSocket& socket : sockets.site_sockets) {
     site_endpoints_.emplace_back(std::move(socket), UdpSenderOptions{.frame_socket = frame_socket_.get()}, receiver_,
                                  std::bind_front(&WorkerThread::handle_site_datagrams, this));
