@@ -13,6 +13,9 @@ constexpr Duration status_interval = 5s;
 // A smaller change of a count is not reported, or each report would cause the next one.
 constexpr uint64_t reported_count_step = 16 << 10;
 constexpr Duration max_reported_loss_age = 10s;
+// A former version of the profile comes from an owner whose watch of the ledger lags, or from a restored ledger. The
+// first corrects itself within this time.
+constexpr Duration former_version_delay = 10s;
 // By then NTP has corrected the clock.
 constexpr Duration clock_trust_delay = std::chrono::hours(1);
 // An earlier time is that of a clock that was never set.
@@ -48,7 +51,7 @@ void SiteController::handle_settings(ByteView document) {
   if (std::optional<SiteSettings> settings = parse_site_settings(document)) received_settings_ = std::move(settings);
 }
 
-bool SiteController::apply_settings(SiteSettings settings, const Agent& agent, TimePoint now) {
+void SiteController::apply_settings(SiteSettings settings, TimePoint now) {
   saved_counts_ = std::move(settings.saved_counts);
   delegated_prefix_ = settings.delegated_prefix;
   const std::optional<SpeedStep>& step = settings.speed_step;
@@ -56,11 +59,22 @@ bool SiteController::apply_settings(SiteSettings settings, const Agent& agent, T
       step->channel < config_.uplinks.size()) {
     speed_run_.emplace(*step, now);
   }
-  return settings.profile && profiles_.handle_profile(*settings.profile, get_connectivity(agent), now);
+  if (!settings.profile) return;
+  const ProfileRecord& record = profiles_.get_record();
+  const SiteProfile& latest = record.received_profile ? *record.received_profile : record.proven_profile;
+  const bool is_former = settings.profile->name == latest.name && settings.profile->version < latest.version;
+  profile_time_ = is_former ? std::min(profile_time_, now + former_version_delay) : now;
+  offered_profile_ = *std::move(settings.profile);
 }
 
 TimePoint SiteController::poll(Agent& agent, SiteHost& host, TimePoint now) {
-  bool has_change = received_settings_ && apply_settings(*std::exchange(received_settings_, std::nullopt), agent, now);
+  if (agent.get_term() != reported_term_) profile_time_ = no_deadline;
+  if (received_settings_) apply_settings(*std::exchange(received_settings_, std::nullopt), now);
+  bool has_change = false;
+  if (now >= profile_time_) {
+    profile_time_ = no_deadline;
+    has_change = profiles_.handle_profile(offered_profile_, get_connectivity(agent), now);
+  }
   if (has_change || now >= next_meter_time_) has_change |= update_meters(host, now);
   if (has_change) update_config(agent, host, now);
   const std::optional<Term> term = agent.get_term();
@@ -72,7 +86,7 @@ TimePoint SiteController::poll(Agent& agent, SiteHost& host, TimePoint now) {
   if (is_urgent || now >= next_status_time_) send_status(agent, is_urgent, now);
   if (profiles_.get_deadline() != no_deadline) poll_profiles(agent, host, now);
   const bool is_measuring = speed_run_ && !speed_run_->get_step().is_upstream && !speed_report.rate_kbps;
-  return std::min({next_meter_time_, next_status_time_, profiles_.get_deadline(),
+  return std::min({next_meter_time_, next_status_time_, profile_time_, profiles_.get_deadline(),
                    is_measuring ? speed_run_->get_end_time() : no_deadline});
 }
 

@@ -56,8 +56,7 @@ class SiteController {
   // Returns whether a data cap has changed its state.
   bool update_meters(SiteHost& host, TimePoint now);
   void update_config(Agent& agent, SiteHost& host, TimePoint now);
-  // Returns whether the profile has changed.
-  bool apply_settings(SiteSettings settings, const Agent& agent, TimePoint now);
+  void apply_settings(SiteSettings settings, TimePoint now);
   [[nodiscard]] SpeedReport make_speed_report(TimePoint now) const;
   [[nodiscard]] SiteConnectivity get_connectivity(const Agent& agent) const;
   void poll_profiles(Agent& agent, SiteHost& host, TimePoint now);
@@ -71,6 +70,9 @@ class SiteController {
   // By interface. One whose cap was removed stays for a period, in case the cap returns.
   std::map<std::string, QuotaMeter> meters_;
   std::optional<SiteSettings> received_settings_;
+  // What the owner of `reported_term_` has sent, until `profile_time_`.
+  SiteProfile offered_profile_;
+  TimePoint profile_time_ = no_deadline;
   std::vector<QuotaCount> saved_counts_;
   DelegatedPrefix delegated_prefix_;
   std::optional<SpeedRun> speed_run_;

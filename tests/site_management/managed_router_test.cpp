@@ -87,6 +87,13 @@ class ManagedRouter final : private WiredGroup, private SiteHost {
     run_steps(pauses.at(draw_index(pauses.size())));
   }
 
+  // Returns the version that is in effect after `duration`.
+  uint32_t offer_version(uint32_t version, Duration duration) {
+    assign_profile({}, version);
+    run_steps(duration);
+    return controller_->get_profiles().get_profile().version;
+  }
+
   [[nodiscard]] const std::string& get_log() const { return log_; }
 
  private:
@@ -98,8 +105,12 @@ class ManagedRouter final : private WiredGroup, private SiteHost {
       for (LineSetting& setting : profile.lines)
         setting = draw_index(3) == 0 ? LineSetting::absent : static_cast<LineSetting>(draw_index(6));
     } while (!profile.enables_line(0) && !profile.enables_line(1) && !profile.enables_line(2));
+    assign_profile(profile, static_cast<uint32_t>(profiles_.size()));
+  }
+
+  void assign_profile(const ModelProfile& profile, uint32_t version) {
     ledger::ProfileRecord record;
-    record.set_version(static_cast<uint32_t>(profiles_.size()));
+    record.set_version(version);
     record.set_text(profile.format_text());
     profiles_[SiteProfile{"rural", record.version(), record.text()}.compute_id()] = profile;
     store_.write_key(std::string(profile_prefix) + "rural", record.SerializeAsString());
@@ -253,6 +264,14 @@ TEST_F(RestrictedSiteTest, GetsTheOutagePolicyNever) {
     run_for(3s);
     EXPECT_EQ(agent_->get_owner_contact().outage_policy, OutagePolicy{is_restricted ? 0U : 30U});
   }
+}
+
+TEST(FormerProfileTest, AppliesOnlyIfTheOwnerKeepsIt) {
+  ManagedRouter router(1);
+  EXPECT_EQ(router.offer_version(5, 3s), 5);
+  EXPECT_EQ(router.offer_version(4, 8s), 5);
+  EXPECT_EQ(router.offer_version(5, 20s), 5);
+  EXPECT_EQ(router.offer_version(4, 11s), 4);
 }
 
 class ManagedRouterTest : public testing::TestWithParam<uint64_t> {};

@@ -37,6 +37,7 @@ bool Uplink::refresh_state() {
   if (is_valid) return false;
   retire_current_port();
   selector_ = {};
+  flow_limit_detector_ = {};
   current_port_ = try_open_next_port();
   if (is_available()) spdlog::info("channel {} dials {}", channel_, current_port_->server_address.to_string());
   return was_available || is_available();
@@ -65,6 +66,7 @@ void Uplink::change_port() {
   if (!is_available()) return;
   if (transport_ == ChannelTransport::tcp) return tcp_dialer_.request_new_connection(read_monotonic_clock());
   selector_.handle_silence(read_monotonic_clock());
+  if (is_current_port_answered_) flow_limit_detector_.handle_port_loss(read_monotonic_clock());
   log_silence();
   std::shared_ptr<Port> port = try_open_next_port();
   if (!port) return;
@@ -163,13 +165,15 @@ bool Uplink::read_port(const std::shared_ptr<Port>& port) {
 
 void Uplink::handle_udp_datagram(const std::shared_ptr<Port>& port, ByteView datagram, TimePoint now) {
   if (std::ranges::equal(datagram, pong_)) {
+    if (port == flow_test_port_) return flow_limit_detector_.handle_pong(now);
+    if (flow_limit_detector_.has_flow_limit()) return;
     selector_.handle_udp_answer(now);
     // The channel returns to UDP on the port of the latest pong.
     if (transport_ != ChannelTransport::tcp) return;
     is_current_port_answered_ = false;
     select_answered_port(port);
   } else if (environment_.handle_datagram(channel_, datagram, now)) {
-    selector_.handle_udp_answer(now);
+    if (!flow_limit_detector_.has_flow_limit()) selector_.handle_udp_answer(now);
     select_answered_port(port);
   }
 }
@@ -238,7 +242,22 @@ void Uplink::send_ping(const SocketAddress& server) {
   retire_port(std::move(port));
 }
 
+void Uplink::poll_flow_test(TimePoint now) {
+  if (flow_limit_detector_.poll(now)) {
+    if (!flow_test_port_)
+      flow_test_port_ =
+          try_open_port(transport_ == ChannelTransport::tcp ? tcp_server_address_ : current_port_->server_address);
+    if (flow_test_port_) {
+      flow_test_port_->endpoint.get_sender().send_datagram({.remote = flow_test_port_->server_address}, ping_);
+      flow_test_port_->endpoint.flush(now);
+    }
+  }
+  if (flow_test_port_ && !flow_limit_detector_.is_testing()) retire_port(std::exchange(flow_test_port_, nullptr));
+  if (flow_limit_detector_.has_flow_limit()) selector_.handle_silence(now);
+}
+
 TimePoint Uplink::poll_transport(TimePoint now) {
+  poll_flow_test(now);
   if (selector_.poll(tcp_dialer_.is_answered(now), now)) send_due_pings();
   const bool needs_connection = selector_.needs_tcp_connection();
   if (!needs_connection) tcp_dialer_.stop_dialing();
@@ -256,7 +275,8 @@ TimePoint Uplink::poll_transport(TimePoint now) {
     environment_.set_transport(channel_, transport_, now);
     return now;
   }
-  return std::min(selector_.get_deadline(), needs_connection ? tcp_dialer_.get_deadline(now) : no_deadline);
+  return std::min({selector_.get_deadline(), flow_limit_detector_.get_deadline(),
+                   needs_connection ? tcp_dialer_.get_deadline(now) : no_deadline});
 }
 
 TimePoint Uplink::flush(TimePoint now) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "agent/daemon/flow_limit_detector.h"
 #include "agent/daemon/server_address_book.h"
 #include "agent/daemon/tcp_dialer.h"
 #include "agent/daemon/transport_selector.h"
@@ -86,6 +87,7 @@ class Uplink {
   std::shared_ptr<Port> try_open_port(const SocketAddress& server);
   FileDescriptor connect_tcp_socket(bool uses_min_segments);
   TimePoint poll_transport(TimePoint now);
+  void poll_flow_test(TimePoint now);
   void send_due_pings();
   void send_ping(const SocketAddress& server);
   bool read_port(const std::shared_ptr<Port>& port);
@@ -106,7 +108,10 @@ class Uplink {
   AddressCursor tcp_cursor_ = udp_cursor_;
   PingDatagram ping_;
   PingDatagram pong_ = make_pong(ping_).value();
+  // It is told of no answer over UDP while `flow_limit_detector_` reports a limit.
   TransportSelector selector_;
+  FlowLimitDetector flow_limit_detector_;
+  std::shared_ptr<Port> flow_test_port_;
   TcpDialer tcp_dialer_;
   // Of the latest connection of `tcp_dialer_`.
   SocketAddress tcp_server_address_;
