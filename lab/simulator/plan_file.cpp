@@ -52,7 +52,7 @@ STACKBOND_PLAN_FIELDS(Disturbance, kind, start, duration, host, peer, thread_ind
 STACKBOND_PLAN_FIELDS(OperatorChange, kind, start, site_index, rate_kbps, profile_text, channel_index, is_upstream);
 STACKBOND_PLAN_FIELDS(SimulationPlan, scenario, disturbances, changes, router_count, session_timeout,
                       route_update_interval, extra_core_delays, max_clock_drift, is_crash_announced, recovery_deadline,
-                      is_lossless, max_added_delay, idle_timeout, max_term_datagram_count);
+                      is_lossless, max_added_delay, has_slow_start, idle_timeout, max_term_datagram_count);
 
 template <typename T>
 concept PlanStruct = requires {

@@ -1,3 +1,4 @@
+#include "base/timing.h"
 #include "lab/simulator/random_plan.h"
 
 namespace stackbond::lab {
@@ -15,6 +16,9 @@ constexpr Duration max_extra_core_delay = 25ms;
 constexpr Duration shortest_route_duration = 2ms;
 constexpr Duration short_route_duration = 32ms;
 constexpr Duration long_route_duration = 100ms;
+// A shorter route cannot be told from the tail of a slower path, if the delays differ or the flow pauses.
+constexpr Duration unambiguous_route_duration = 61ms;
+constexpr Duration max_zone_round_trip = 30ms;
 // Longer than any run.
 constexpr Duration forever = 1000s;
 // After the last route change.
@@ -80,12 +84,16 @@ void add_late_drains(RandomStream& random, SimulationPlan& plan) {
 
 // The flows move between a router that uses the successor and one that still uses the previous holder.
 void add_returning_flows(RandomStream& random, SimulationPlan& plan) {
-  // A pause shortens the time for which a flow uses a route.
-  if (!plan.extra_core_delays.empty()) plan.scenario.traffic.rate_mbps = {};
+  const bool has_skew = !plan.extra_core_delays.empty();
+  const bool has_inexact_times = has_skew || plan.scenario.servers.zones.round_trip > 0s;
+  // A pause shortens the time for which a flow uses a route, and inexact times then cause a counted drop.
+  if (has_inexact_times && plan.is_lossless) plan.scenario.traffic.rate_mbps = {};
   Duration duration = long_route_duration;
   const auto draw_route_duration = [&] {
-    const Duration minimum = duration >= long_route_duration ? shortest_route_duration : short_route_duration;
-    return duration = random.draw_log_uniform(plan.extra_core_delays.empty() ? minimum : long_route_duration, 2s);
+    Duration minimum = duration >= long_route_duration ? shortest_route_duration : short_route_duration;
+    if (has_skew || (!plan.is_lossless && duration < long_route_duration)) minimum = unambiguous_route_duration;
+    if (has_inexact_times && plan.is_lossless) minimum = long_route_duration;
+    return duration = random.draw_log_uniform(minimum, 2s);
   };
   plan.scenario.traffic.interactive_interval = random.draw_log_uniform(2ms, 20ms);
   Duration time = first_drain_time + plan.scenario.stall_limit;
@@ -120,12 +128,94 @@ void add_late_restarts(RandomStream& random, SimulationPlan& plan) {
 }
 
 void add_path_skew(RandomStream& random, SimulationPlan& plan) {
-  plan.route_update_interval = long_route_duration;
   while (plan.extra_core_delays.size() < plan.scenario.servers.gateway_count.value())
     plan.extra_core_delays.push_back(random.draw_log_uniform(100us, max_extra_core_delay));
 }
 
+void add_zones(RandomStream& random, SimulationPlan& plan) {
+  ServerSettings& servers = plan.scenario.servers;
+  servers.zones.count = 2 + random.draw_index(2);
+  servers.zones.round_trip = std::min(random.draw_duration(2 * max_zone_round_trip), max_zone_round_trip);
+  servers.count = 2 * servers.zones.count;
+  servers.gateway_count = servers.zones.count * (servers.zones.count == 2 ? 1 + random.draw_index(2) : 1);
+  servers.fabric_mtu = max_packet_size;
+  plan.has_slow_start = true;
+}
+
+size_t draw_gateway_index(RandomStream& random, const SimulationPlan& plan) {
+  return random.draw_index(plan.scenario.servers.gateway_count.value());
+}
+
+// The longer stalls abort the handovers.
+void add_ledger_stalls(RandomStream& random, SimulationPlan& plan) {
+  plan.scenario.duration = draw_drains(random, plan) + 2 * settling_duration;
+  for (const Disturbance& drain : plan.disturbances) {
+    const Duration window = 40ms + 10 * plan.scenario.servers.zones.round_trip;
+    plan.scenario.faults.push_back({.kind = FaultKind::ledger_stop,
+                                    .start = drain.start + random.draw_duration(window),
+                                    .duration = random.draw_duration(3s)});
+  }
+}
+
+// The watchdogs withdraw the routes of most of these pauses. A pause of all gateways ends at different times.
+void add_gateway_pauses(RandomStream& random, SimulationPlan& plan) {
+  Duration time = first_drain_time;
+  for (size_t count = 1 + random.draw_index(3); count > 0; --count, time += settling_duration) {
+    const Duration duration = 400ms + random.draw_log_uniform(50ms, 1s);
+    const bool pauses_all = random.draw_index(2) == 0;
+    const size_t paused_index = draw_gateway_index(random, plan);
+    for (size_t index = 0; index < plan.scenario.servers.gateway_count; ++index) {
+      if (!pauses_all && index != paused_index) continue;
+      plan.scenario.faults.push_back({.kind = FaultKind::gateway_pause,
+                                      .start = time,
+                                      .duration = duration + random.draw_duration(80ms),
+                                      .gateway_index = index});
+    }
+  }
+  plan.scenario.duration = time + settling_duration;
+}
+
+// The routers lack a gateway's routes only after session_timeout.
+void add_route_losses(RandomStream& random, SimulationPlan& plan) {
+  const Duration minimum = plan.extra_core_delays.empty() ? plan.route_update_interval : unambiguous_route_duration;
+  Duration time = first_drain_time;
+  for (size_t count = 2 + random.draw_index(6); count > 0; --count, time += 1s) {
+    plan.scenario.faults.push_back({.kind = FaultKind::gateway_route_loss,
+                                    .start = time,
+                                    .duration = plan.session_timeout + random.draw_log_uniform(minimum, 300ms),
+                                    .gateway_index = draw_gateway_index(random, plan)});
+  }
+  plan.scenario.duration = time + settling_duration;
+}
+
 }  // namespace
+
+SimulationPlan make_random_handover_plan(uint64_t seed) {
+  RandomStream random(mix_bits(~seed));
+  SimulationPlan plan{.scenario = draw_lossless_scenario(random),
+                      .router_count = 2,
+                      .max_clock_drift = 1e-3,
+                      .is_lossless = random.draw_index(2) == 0};
+  plan.scenario.seed = seed;
+  if (random.draw_index(4) != 0) add_zones(random, plan);
+  if (random.draw_index(4) == 0) add_path_skew(random, plan);
+  TrafficModel& traffic = plan.scenario.traffic;
+  if (random.draw_index(2) == 0) {
+    traffic.burst_on = 20ms;
+    traffic.burst_off = 200ms;
+  }
+  // A handover's backlog then exceeds the first window of a connection.
+  if (random.draw_index(4) == 0) traffic.rate_mbps.down = 3;
+  if (plan.is_lossless) {
+    const size_t kind = random.draw_index(6);
+    (kind == 0 ? add_returning_flows : kind == 1 ? add_late_restarts : add_late_drains)(random, plan);
+  } else {
+    plan.scenario.stall_limit = timing::resume_limit;
+    const std::array add_faults{add_returning_flows, add_ledger_stalls, add_gateway_pauses, add_route_losses};
+    add_faults[random.draw_index(add_faults.size())](random, plan);
+  }
+  return plan;
+}
 
 SimulationPlan make_random_drain_plan(uint64_t seed) {
   RandomStream random(mix_bits(~seed));
@@ -136,7 +226,10 @@ SimulationPlan make_random_drain_plan(uint64_t seed) {
                       .max_added_delay = 200ms};
   plan.scenario.seed = seed;
   const size_t kind = random.draw_index(6);
-  if (random.draw_index(4) == 0) add_path_skew(random, plan);
+  if (random.draw_index(4) == 0) {
+    plan.route_update_interval = long_route_duration;
+    add_path_skew(random, plan);
+  }
   (kind == 0 ? add_returning_flows : kind == 1 ? add_late_restarts : add_late_drains)(random, plan);
   return plan;
 }

@@ -413,6 +413,7 @@ class PlanGenerator {
 }  // namespace
 
 SimulationPlan make_random_plan(uint64_t seed, PlanFamily family) {
+  if (family == PlanFamily::handovers) return make_random_handover_plan(seed);
   return family == PlanFamily::drains ? make_random_drain_plan(seed) : PlanGenerator(seed).generate_plan(family);
 }
 

@@ -118,6 +118,8 @@ struct SimulationPlan {
   Duration route_update_interval = 10ms;
   // By gateway index: how much longer than core_link_delay the routers' packets take to it.
   std::vector<Duration> extra_core_delays;
+  // A TCP connection between zones sends ten segments in its first round trip, and doubles that after each full one.
+  bool has_slow_start = false;
   // Each host draws a drift between the negative and the positive value.
   double max_clock_drift = 0;
   // A crashing host closes its TCP connections, as after SIGKILL. Otherwise it is silent, as after a power loss.

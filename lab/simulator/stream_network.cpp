@@ -43,6 +43,10 @@ struct StreamEndpoint::Socket {
   // The index of the last segment that was acknowledged selectively, or 0. Only a later one can reveal another loss.
   size_t selective_acknowledgement_index = 0;
   TimePoint last_arrival;
+  // Of the slow start: the current round trip, its segments, and how many it may have.
+  TimePoint round_start = distant_past;
+  size_t round_segment_count = 0;
+  size_t round_window = max_window;
 };
 
 class StreamEndpoint::Connection : public std::enable_shared_from_this<Connection> {
@@ -67,7 +71,8 @@ class StreamEndpoint::Connection : public std::enable_shared_from_this<Connectio
     // Where packets are lost, each has its own fate.
     const size_t max_size = network_.mtu - tcp_header_size;
     size_t offset = 0;
-    if (network_.fabric.get_loss_probability(socket.host, sockets[1 - side].host, describe_segment(max_size)) > 0) {
+    if (get_slow_start_round_trip() > 0s ||
+        network_.fabric.get_loss_probability(socket.host, sockets[1 - side].host, describe_segment(max_size)) > 0) {
       for (; data.size() - offset > max_size; offset += max_size) {
         socket.segments.emplace_back(&data[offset], &data[offset + max_size]);
       }
@@ -95,6 +100,25 @@ class StreamEndpoint::Connection : public std::enable_shared_from_this<Connectio
   [[nodiscard]] PacketTraits describe_segment(size_t size) const {
     return {TransportProtocol::tcp, server_address_.port, server_address_.port,
             std::min(tcp_header_size + size, network_.mtu)};
+  }
+
+  [[nodiscard]] Duration get_slow_start_round_trip() const {
+    return network_.has_slow_start ? 2 * network_.fabric.get_zone_delay(sockets[0].host, sockets[1].host) : 0s;
+  }
+
+  // Returns when the slow start lets the socket's next segment leave.
+  TimePoint schedule_departure(Socket& socket) const {
+    const TimePoint now = network_.events.get_time();
+    const TimePoint round_end = socket.round_start + get_slow_start_round_trip();
+    if (get_slow_start_round_trip() == 0s) return now;
+    const bool is_full = socket.round_segment_count == socket.round_window;
+    if (is_full || now >= round_end) {
+      if (is_full) socket.round_window *= 2;
+      socket.round_start = std::max(now, round_end);
+      socket.round_segment_count = 0;
+    }
+    ++socket.round_segment_count;
+    return std::max(now, socket.round_start);
   }
 
   bool draw_loss(size_t side, size_t size) {
@@ -146,7 +170,7 @@ class StreamEndpoint::Connection : public std::enable_shared_from_this<Connectio
     network_.fabric.count_packet(socket.host, sockets[1 - side].host, tcp_header_size + segment.size());
     const int trip_count = std::exchange(is_established_, true) ? 1 : 3;
     const Duration delay = trip_count * network_.fabric.draw_segment_delay(socket.host, sockets[1 - side].host);
-    socket.last_arrival = std::max(socket.last_arrival, network_.events.get_time() + delay);
+    socket.last_arrival = std::max(socket.last_arrival, schedule_departure(socket) + delay);
     network_.events.schedule_at(socket.last_arrival,
                                 [self = shared_from_this(), side, segment = std::move(segment)]() mutable {
                                   self->receive_segment(1 - side, std::move(segment));

@@ -22,6 +22,8 @@ struct StreamNetwork {
   RandomStream random;
   std::map<SocketAddress, StreamEndpoint*> listeners;
   size_t mtu = 9000;
+  // See SimulationPlan.
+  bool has_slow_start = false;
 };
 
 // The TCP connections of one thread.

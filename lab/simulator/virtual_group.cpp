@@ -49,6 +49,7 @@ VirtualGroup::VirtualGroup(const SimulationPlan& plan, CorePort& core_port)
   const ServerSettings& settings = plan.scenario.servers;
   infrastructure.fabric.set_zones(layout, settings.zones);
   infrastructure.streams.mtu = settings.fabric_mtu;
+  infrastructure.streams.has_slow_start = plan.has_slow_start;
   for (size_t index = 0; index < get_gateway_count(settings); ++index) {
     gateways
         .emplace_back(infrastructure, index, group_key_, format_zone_name(get_gateway_host(index)), core,
