@@ -16,6 +16,8 @@ using testing::IsEmpty;
 // The bundle identifier of a packet is its number within its flow.
 class SequencerHarness final : public FlowSequencer::Output {
  public:
+  explicit SequencerHarness(bool has_detours = false) : sequencer(memory, history, *this, has_detours) {}
+
   void accept_packet(const TimedPacket& packet) override {
     accepted[packet.bytes[15]].push_back(to_underlying(packet.bundle_id));
   }
@@ -33,7 +35,8 @@ class SequencerHarness final : public FlowSequencer::Output {
   }
 
   PeerMemoryUse memory;
-  FlowSequencer sequencer{memory, *this};
+  FlowHistory history;
+  FlowSequencer sequencer;
   std::map<uint8_t, std::vector<uint32_t>> accepted;
   std::vector<uint32_t> dropped;
 };
@@ -42,7 +45,7 @@ constexpr TimePoint sequencer_start{10s};
 
 TEST(FlowSequencerTest, DirectPacketWaitsForTheForwardersWatermark) {
   SequencerHarness harness;
-  const SourceId peer = harness.sequencer.add_source(distant_past);
+  const SourceId peer = harness.sequencer.add_predecessor(sequencer_start);
   harness.add_packet(SourceId::core_port, 1, 2, sequencer_start);
   harness.advance_to(sequencer_start + 1s, {});
   EXPECT_THAT(harness.accepted, IsEmpty());
@@ -54,7 +57,7 @@ TEST(FlowSequencerTest, DirectPacketWaitsForTheForwardersWatermark) {
 
 TEST(FlowSequencerTest, ReleasesEverythingWhenTheLastForwarderLeaves) {
   SequencerHarness harness;
-  const SourceId peer = harness.sequencer.add_source(distant_past);
+  const SourceId peer = harness.sequencer.add_predecessor(sequencer_start);
   harness.add_packet(SourceId::core_port, 1, 1, sequencer_start);
   harness.sequencer.remove_source(peer);
   harness.add_packet(SourceId::core_port, 1, 2, sequencer_start);
@@ -66,7 +69,7 @@ TEST(FlowSequencerTest, ReleasesEverythingWhenTheLastForwarderLeaves) {
 
 TEST(FlowSequencerTest, DropsAPacketOnlyIfADoubtfulOneHasPassedIt) {
   SequencerHarness harness;
-  const SourceId peer = harness.sequencer.add_source(distant_past);
+  const SourceId peer = harness.sequencer.add_predecessor(sequencer_start);
   for (const uint8_t flow : {1, 2}) {
     harness.add_packet(peer, flow, 1, sequencer_start);
     harness.add_packet(SourceId::core_port, flow, 2, sequencer_start + 1s);
@@ -82,7 +85,7 @@ TEST(FlowSequencerTest, DropsAPacketOnlyIfADoubtfulOneHasPassedIt) {
 // Only the flow's last packet tells the first case from the second.
 TEST(FlowSequencerTest, LaterPacketOfThePreviousSourceIsATailUnlessTheFlowStaysThere) {
   SequencerHarness harness;
-  const SourceId peer = harness.sequencer.add_source(distant_past);
+  const SourceId peer = harness.sequencer.add_predecessor(sequencer_start);
   for (const uint8_t flow : {1, 2}) harness.add_packet(peer, flow, 1, sequencer_start);
   harness.add_packet(SourceId::core_port, 1, 3, sequencer_start + 5ms);
   harness.add_packet(peer, 1, 2, sequencer_start + 10ms);
@@ -96,10 +99,10 @@ TEST(FlowSequencerTest, LaterPacketOfThePreviousSourceIsATailUnlessTheFlowStaysT
 
 TEST(FlowSequencerTest, MeasuredDelayOfTheCoreDoesNotAddToTheSkew) {
   SequencerHarness harness;
-  const SourceId peer = harness.sequencer.add_source(sequencer_start + 1s);
   const Bytes bytes = make_ip_packet(IpAddress::from_ipv4(1), IpAddress::from_ipv4(1));
-  harness.sequencer.add_packet(SourceId::core_port,
-                               {BundleId{3}, bytes, sequencer_start + 20ms, sequencer_start + 50ms});
+  harness.sequencer.set_core_delay(30ms);
+  harness.sequencer.add_core_packet(BundleId{3}, bytes, sequencer_start + 50ms);
+  const SourceId peer = harness.sequencer.add_source(sequencer_start + 50ms);
   harness.add_packet(peer, 1, 1, sequencer_start, /*hop_count=*/1);
   harness.advance_to(sequencer_start + 100ms, {peer});
   EXPECT_THAT(harness.accepted[1], ElementsAre(3));
@@ -109,8 +112,8 @@ TEST(FlowSequencerTest, MeasuredDelayOfTheCoreDoesNotAddToTheSkew) {
 // The forwarder delivers late, and the flow's return cannot be told from a tail within the first 30 ms.
 TEST(FlowSequencerTest, FlowThatGoesOnAtItsSourceHasOvertakenTheForwardedPackets) {
   SequencerHarness harness;
-  const SourceId peer = harness.sequencer.add_source(sequencer_start + 1s);
   harness.add_packet(SourceId::core_port, 1, 3, sequencer_start + 29ms);
+  const SourceId peer = harness.sequencer.add_source(sequencer_start + 29ms);
   harness.add_packet(peer, 1, 1, sequencer_start);
   harness.add_packet(peer, 1, 2, sequencer_start + 28500us);
   harness.add_packet(SourceId::core_port, 1, 4, sequencer_start + 35ms);
@@ -122,8 +125,8 @@ TEST(FlowSequencerTest, FlowThatGoesOnAtItsSourceHasOvertakenTheForwardedPackets
 // The first forwarded packet shows that the flow came from the forwarder, although it pauses just after its return.
 TEST(FlowSequencerTest, OvertakenPacketMeansThatItsSuccessorsAreNoLaterRoute) {
   SequencerHarness harness;
-  const SourceId peer = harness.sequencer.add_source(sequencer_start + 1s);
   harness.add_packet(SourceId::core_port, 1, 4, sequencer_start + 50ms);
+  const SourceId peer = harness.sequencer.add_source(sequencer_start + 50ms);
   harness.add_packet(peer, 1, 1, sequencer_start, /*hop_count=*/1);
   harness.add_packet(peer, 1, 2, sequencer_start + 30ms, /*hop_count=*/1);
   harness.add_packet(peer, 1, 3, sequencer_start + 49ms, /*hop_count=*/1);
@@ -134,7 +137,7 @@ TEST(FlowSequencerTest, OvertakenPacketMeansThatItsSuccessorsAreNoLaterRoute) {
 
 TEST(FlowSequencerTest, PacketFromASlowLinkDoesNotPassThoseOfAnUnknownFlow) {
   SequencerHarness harness;
-  const SourceId peer = harness.sequencer.add_source(distant_past);
+  const SourceId peer = harness.sequencer.add_predecessor(sequencer_start);
   harness.add_packet(SourceId::core_port, 1, 1, sequencer_start);
   const Bytes bytes = make_ip_packet(IpAddress::from_ipv4(1), IpAddress::from_ipv4(1));
   harness.sequencer.add_packet(
@@ -144,9 +147,36 @@ TEST(FlowSequencerTest, PacketFromASlowLinkDoesNotPassThoseOfAnUnknownFlow) {
   EXPECT_THAT(harness.dropped, ElementsAre(2));
 }
 
+TEST(FlowSequencerTest, KnowsWhichFlowsHavePassedBeforeAForwarderConnects) {
+  SequencerHarness harness;
+  harness.add_packet(SourceId::core_port, 2, 1, sequencer_start - 10ms);
+  harness.add_packet(SourceId::core_port, 1, 2, sequencer_start + 10ms);
+  const SourceId peer = harness.sequencer.add_source(sequencer_start + 20ms);
+  harness.add_packet(peer, 1, 1, sequencer_start, /*hop_count=*/1);
+  harness.add_packet(peer, 2, 2, sequencer_start, /*hop_count=*/1);
+  harness.advance_to(sequencer_start + 200ms, {peer});
+  EXPECT_THAT(harness.accepted[1], ElementsAre(2));
+  EXPECT_THAT(harness.accepted[2], ElementsAre(1, 2));
+  EXPECT_THAT(harness.dropped, ElementsAre(1));
+}
+
+TEST(FlowSequencerTest, KeepsTheArrivalOrderOfAFlowWhoseHopLimitAlternates) {
+  SequencerHarness harness(/*has_detours=*/true);
+  const SourceId peer = harness.sequencer.add_predecessor(sequencer_start);
+  Bytes bytes = make_ip_packet(IpAddress::from_ipv4(1), IpAddress::from_ipv4(1));
+  std::vector<uint32_t> numbers;
+  for (uint32_t number = 0; number < 200; ++number) {
+    const TimePoint time = sequencer_start + number * 1ms;
+    bytes[8] = 60 + number % 2;
+    harness.sequencer.add_core_packet(BundleId{numbers.emplace_back(number)}, bytes, time);
+    harness.advance_to(time, {peer});
+  }
+  EXPECT_EQ(harness.accepted[1], numbers);
+}
+
 TEST(FlowSequencerTest, DropsAPacketThatHasWaitedTooLong) {
   SequencerHarness harness;
-  harness.sequencer.add_source(distant_past);
+  harness.sequencer.add_predecessor(sequencer_start);
   harness.add_packet(SourceId::core_port, 1, 1, sequencer_start);
   harness.advance_to(sequencer_start + FlowSequencer::max_packet_age + 1ms, {});
   EXPECT_THAT(harness.dropped, ElementsAre(1));
@@ -155,7 +185,7 @@ TEST(FlowSequencerTest, DropsAPacketThatHasWaitedTooLong) {
 TEST(FlowSequencerTest, FlowsShareAnEntryWhileTheTableIsFull) {
   SequencerHarness harness;
   harness.memory.flow_count = PeerMemoryUse::max_flow_count;
-  const SourceId peer = harness.sequencer.add_source(distant_past);
+  const SourceId peer = harness.sequencer.add_predecessor(sequencer_start);
   for (uint8_t flow = 1; flow <= 3; ++flow) harness.add_packet(SourceId::core_port, flow, 7, sequencer_start);
   EXPECT_EQ(harness.memory.flow_count, PeerMemoryUse::max_flow_count + 1);
   harness.advance_to(sequencer_start + 1s, {peer});
@@ -175,8 +205,8 @@ size_t run_random_route_changes(SequencerHarness& harness, uint64_t seed, bool h
   };
   std::mt19937_64 random(seed);
   const auto draw_duration = [&](Duration limit) { return static_cast<int>(random() % (limit / 1ms + 1)) * 1ms; };
-  std::array sources{Source{harness.sequencer.add_source(distant_past), draw_duration(max_skew), draw_duration(20ms)},
-                     Source{harness.sequencer.add_source(distant_past), draw_duration(max_skew), draw_duration(20ms)},
+  std::array sources{Source{harness.sequencer.add_predecessor(sequencer_start), draw_duration(max_skew), draw_duration(20ms)},
+                     Source{harness.sequencer.add_source(sequencer_start), draw_duration(max_skew), draw_duration(20ms)},
                      Source{SourceId::core_port, draw_duration(max_skew)}};
   constexpr TimePoint last_change_time = sequencer_start + 2s;
   size_t packet_count = 0;

@@ -109,6 +109,7 @@ void Forwarder::handle_core_packets(std::span<const ByteView> packets, ByteView 
   const TimePoint arrival_time = packets.empty() ? no_deadline : core_port_.find_arrival_time(0).value_or(no_deadline);
   const bool is_late = is_limiting() && arrival_time < now_ - max_core_delay;
   core_arrival_time_ = std::min(core_arrival_time_, arrival_time);
+  const TimePoint end_time = packets.empty() ? now_ : core_port_.find_arrival_time(packets.size() - 1).value_or(now_);
   const size_t prefetch_step = next_bytes.size() / std::max<size_t>(packets.size(), 1);
   for (size_t index = 0, offset = 0; index < packets.size(); ++index) {
     for (; offset < (index + 1) * prefetch_step; offset += cache_line_size) prefetch_line(&next_bytes[offset]);
@@ -133,6 +134,7 @@ void Forwarder::handle_core_packets(std::span<const ByteView> packets, ByteView 
     } else {
       budget_.count_downstream_packets(1);
       overload_.count_downstream_packet(bundle->id, packet.size());
+      flow_history_.record_time(identify_flow(packet).hash, end_time);
       forward_packet(shard, *bundle, packet);
     }
   }

@@ -14,6 +14,7 @@
 #include "gateway/forwarding/upstream_writer.h"
 #include "gateway/forwarding/work_budget.h"
 #include "gateway/forwarding/write_bounds.h"
+#include "gateway/peer/flow_history.h"
 
 namespace stackbond {
 
@@ -103,6 +104,8 @@ class Forwarder {
   [[nodiscard]] bool is_limiting() const { return overload_.is_limiting(); }
 
   PathMonitor& get_path_monitor() { return path_; }
+  // It has the packets from the core that were not diverted.
+  FlowHistory& get_flow_history() { return flow_history_; }
   [[nodiscard]] TimePoint get_last_trunk_message_time() const { return last_trunk_message_time_; }
   [[nodiscard]] size_t get_trunk_count() const { return trunks_.size(); }
   // An owner sends a heartbeat only after the previous one was answered, so a trunk that is slow in either direction
@@ -261,6 +264,7 @@ class Forwarder {
   PathMonitor path_;
   UpstreamWriter upstream_;
   DownstreamSender downstream_;
+  FlowHistory flow_history_;
   std::map<StreamId, GatewayTrunk> trunks_;
   WriteCoalescer<StreamId> pending_trunks_{{.write_interval = 250us, .max_delay = 3500us}};
   BacklogRotation backlogs_;

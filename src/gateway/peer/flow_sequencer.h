@@ -1,22 +1,29 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <map>
 
 #include "base/timing.h"
+#include "gateway/peer/flow_history.h"
 #include "gateway/peer/packet_queue.h"
+#include "multilink/flow_classifier.h"
 
 namespace stackbond {
 
 // Merges a shard's downstream packets from several *sources*, this gateway's core port and the gateways that forward
 // to it, so that each flow keeps its order when the core changes its route in any direction.
 //
-// A packet of a flow's current source passes at once, unless it is certainly later than one that waits. A packet of
-// another source waits until the sources' *watermarks* are max_path_skew past it. The flow's last packet in that window
-// shows where the core now sends it. If the flow has left its source, that source's packets are the tail of a slower
-// path, and go first. If it has returned, the times give the order. A packet is dropped if a later one of its flow may
-// have passed. With the core port as the only source, no flow is tracked.
+// Every packet leaves through pass_packet(). That lets it out if it comes from the source of its flow's previous
+// packet, or is certainly later than all that have passed, or follows a *tail*. It drops any other, however long it
+// has waited and whatever has become of its source. The rest of this class only delays packets so that few are dropped.
+//
+// A packet of a new flow, or of another source than its flow's, waits until the sources' *watermarks* are max_path_skew
+// past it. The flow's last packet in that window shows where the core now sends it. If the flow has left its source,
+// that source's packets are the tail of a slower path, and go first. If it has returned, the times give the order.
+//
+// With the core port as the only source, no flow is tracked, and the FlowHistory alone records what passes.
 class FlowSequencer {
  public:
   enum class SourceId : uint64_t { none, core_port };
@@ -32,56 +39,71 @@ class FlowSequencer {
   static constexpr Duration max_path_skew = 30ms;
   static constexpr Duration max_packet_age = timing::resume_limit;
 
-  FlowSequencer(PeerMemoryUse& memory, Output& output) : memory_(memory), output_(output), queue_(memory) {}
+  // With `has_detours`, another zone's router may pass packets to the core port until the core sends them directly.
+  // Those have a lower hop limit, and are a tail too.
+  FlowSequencer(PeerMemoryUse& memory, FlowHistory& history, Output& output, bool has_detours = false)
+      : memory_(memory), history_(history), output_(output), has_detours_(has_detours), queue_(memory) {}
 
-  // Once the core port's watermark has passed `settling_time`, unknown flows are assumed to have used the oldest added
-  // source, and not the core port. Before `certainty_deadline` that holds even if a packet's time is in doubt.
-  SourceId add_source(TimePoint settling_time, TimePoint certainty_deadline = distant_past);
-  void remove_source(SourceId source) { sources_.erase(source); }
+  SourceId add_source(TimePoint now);
+  // For a gateway that has handed the shard over. The flows move from it to the core port, and what has passed here so
+  // far was forwarded to it, and may return.
+  SourceId add_predecessor(TimePoint now);
+  void remove_source(SourceId source) { watermarks_.erase(source); }
   // The source has passed every packet that reached its first gateway before `time`.
-  void set_watermark(SourceId source, TimePoint time) { sources_.at(source).watermark = time; }
+  void set_watermark(SourceId source, TimePoint time) { watermarks_.at(source) = time; }
+  // `delay` bounds how long the packets take from the core's routers to the core port.
+  void set_core_delay(Duration delay) { core_delay_ = std::min(delay, max_path_skew); }
+  void add_core_packet(BundleId bundle_id, ByteView bytes, TimePoint arrival_time);
   void add_packet(SourceId source, const TimedPacket& packet);
   // Call it every few milliseconds while is_tracking().
   void poll(TimePoint now);
 
-  [[nodiscard]] bool is_tracking() const { return sources_.size() > 1 || !queue_.empty(); }
+  [[nodiscard]] bool is_tracking() const {
+    return watermarks_.size() > 1 || !queue_.empty() || get_core_watermark() < tracking_end_time_;
+  }
   // Returns the watermark of the output.
   [[nodiscard]] TimePoint get_watermark() const { return std::min(find_input_watermark(), queue_.get_earliest_time()); }
 
  private:
   static constexpr uint64_t no_index = UINT64_MAX;
 
-  struct Source {
-    TimePoint watermark;
-    TimePoint settling_time;
-    TimePoint certainty_deadline;
+  // The highest times of some packets. See TimedPacket.
+  struct TimeBounds {
+    void add_packet(const TimedPacket& packet);
+
+    TimePoint earliest_time = distant_past;
+    TimePoint latest_time = distant_past;
+    TimePoint estimated_earliest_time = distant_past;
+    TimePoint estimated_latest_time = distant_past;
+    TimePoint min_arrival_time = distant_past;
+    // Of the last packet.
+    Duration queueing_error{};
+    bool is_stale = false;
   };
 
   struct Flow {
-    [[nodiscard]] bool has_overtaken(const TimedPacket& packet) const {
-      const TimePoint time = packet.estimate_arrival_time();
-      return passed_earliest_time > time + (was_idle ? 0s : max_path_skew) ||
-             passed_arrival_time > time + max_path_skew || packet.earliest_time < return_time;
-    }
+    [[nodiscard]] bool is_idle_at(const TimedPacket& packet) const;
 
-    // It is `none` until a packet has shown where the core sends the flow.
+    // Of the latest packet that has passed.
     SourceId source = SourceId::none;
-    // The highest earliest_time and the highest latest_time of the packets that have passed.
-    TimePoint passed_earliest_time = distant_past;
-    TimePoint passed_latest_time = distant_past;
-    // The latest arrival at the core port among them, which is exact.
-    TimePoint passed_arrival_time = distant_past;
-    // passed_latest_time when a packet was last found to be overtaken. The passed ones were then no tail of a slower
-    // path, so they may also have overtaken that packet's successors.
+    TimeBounds passed;
+    // The estimated earliest_time of its first packet after a pause, if known.
+    TimePoint start_time = distant_past;
+    // passed.latest_time when a packet was last dropped. The passed ones were then no tail of a slower path, so they
+    // may also have overtaken that packet's successors.
     TimePoint return_time = distant_past;
-    // The list of its packets in `queue_`, and their lowest latest_time.
+    // The list of its packets in `queue_`, and their lowest earliest_time.
     uint64_t first_index = no_index;
     uint64_t last_index = no_index;
-    TimePoint oldest_time;
-    // The list has a packet of `source`.
-    bool is_blocked = false;
-    // It was idle when that list began. It may have left its source long ago, and has no tail.
-    bool was_idle = false;
+    TimePoint min_earliest_time;
+    // The source of all packets in the list, or `none`.
+    SourceId waiting_source = SourceId::none;
+    // The list has packets of several sources or hop limits.
+    bool is_mixed = false;
+    // The core sent it here just before the handover, and to the predecessor since. That route is too short for a tail.
+    bool has_left_core_port = false;
+    // The highest since the flow has changed to `source`.
+    uint8_t hop_limit = 0;
   };
 
   // Belongs to the packet of `queue_` with the same index.
@@ -92,27 +114,68 @@ class FlowSequencer {
     uint64_t next_index = no_index;
   };
 
-  [[nodiscard]] uint64_t select_flow_key(const TimedPacket& packet) const;
-  [[nodiscard]] SourceId get_expected_source(const Flow& flow) const;
-  [[nodiscard]] bool may_pass(const Flow& flow, SourceId source, const TimedPacket& packet) const;
-  [[nodiscard]] TimePoint find_input_watermark() const;
+  // A flow's packets from one source.
+  struct Run {
+    SourceId source = SourceId::none;
+    // The first one that waits, if any.
+    const TimedPacket* first_packet = nullptr;
+    TimeBounds bounds;
+    // As in a Flow.
+    TimePoint start_time = distant_past;
+  };
+  using Runs = absl::InlinedVector<Run, 4>;
+
+  enum class Evidence : uint8_t { refuted, doubtful, confirmed };
+
+  [[nodiscard]] TimePoint get_core_watermark() const { return watermarks_.begin()->second; }
+  [[nodiscard]] TimePoint find_input_watermark(SourceId ignored_source = SourceId::none) const;
+  // Returns 0 unless the packet may have made a detour.
+  [[nodiscard]] uint8_t get_hop_limit(SourceId source, const TimedPacket& packet) const;
+  std::pair<uint64_t, Flow&> find_flow(const TimedPacket& packet);
+  [[nodiscard]] bool may_skip_list(const Flow& flow, SourceId source, const TimedPacket& packet) const;
+  void pass_packet(Flow& flow, SourceId source, const TimedPacket& packet, bool follows_tail = false);
+  void write_output(const TimedPacket& packet);
+
   ListNode& get_node(uint64_t index) { return nodes_[index - queue_.get_first_index()]; }
   void append_to_flow(Flow& flow, uint64_t index);
-  void pass_packet(Flow& flow, const TimedPacket& packet, bool passes_other_source);
-  // Returns false if the first packet must go on waiting.
-  bool resolve_first_packet(TimePoint now);
-  void switch_source(Flow& flow);
-  // Removes the packets of the flow's source from its list, up to the last one that may precede `end_time`. Drops those
-  // that may precede `overtaken_time`, and passes the others.
-  void release_packets(Flow& flow, TimePoint end_time, TimePoint overtaken_time);
   // Calls `visit_packet(source, packet, index)` for the flow's list.
   void visit_list(const Flow& flow, const auto& visit_packet);
+  // The same, but it removes the packets for which `take_packet` returns true.
+  void filter_list(Flow& flow, const auto& take_packet);
+
+  // Returns false if the first packet must go on waiting.
+  bool resolve_first_packet(TimePoint now);
+  // Removes at least one packet from the flow's list.
+  void advance_flow(Flow& flow);
+  Runs list_runs(const Flow& flow);
+  const Run& select_first_run(Flow& flow, const Runs& runs, SourceId ignored_source) const;
+  // Returns whether a handover explains that a flow leaves `source`, even if the estimates contradict that.
+  [[nodiscard]] bool is_expected_change(SourceId source, const TimedPacket& next_packet) const;
+  // Returns whether all of `run` precedes `next_run`, because the flow has changed its route once.
+  [[nodiscard]] static Evidence judge_tail(const Run& run, const Run& next_run, bool is_expected);
+  // Passes the packets of `source` up to the last one that may precede `end_time`, and up to a rise of the hop limit.
+  void release_packets(Flow& flow, SourceId source, TimePoint end_time, bool follows_tail = false);
+  void release_detour_tail(Flow& flow, const TimedPacket& first_packet, bool follows_tail);
   void expire_flows(TimePoint now);
+  void clear_flows();
 
   PeerMemoryUse& memory_;
+  FlowHistory& history_;
   Output& output_;
-  std::map<SourceId, Source> sources_{{SourceId::core_port, {distant_past, distant_past, distant_past}}};
+  bool has_detours_;
+  std::map<SourceId, TimePoint> watermarks_{{SourceId::core_port, distant_past}};
   SourceId last_source_ = SourceId::core_port;
+  SourceId predecessor_ = SourceId::none;
+  TimePoint handover_time_ = distant_past;
+  // The highest latest_time of the output, and its value at the handover.
+  TimePoint pass_time_ = distant_past;
+  TimePoint forwarded_time_ = distant_past;
+  Duration core_delay_{};
+  // No packet that has passed outside of `flows_` is later.
+  TimePoint tracking_start_time_ = distant_past;
+  // Until then, a packet of the core port may precede one that has passed.
+  TimePoint tracking_end_time_ = distant_past;
+  FlowClassifier classifier_{256};
   absl::flat_hash_map<uint64_t, Flow> flows_;
   PacketQueue queue_;
   std::deque<ListNode> nodes_;

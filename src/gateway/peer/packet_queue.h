@@ -10,17 +10,22 @@ namespace stackbond {
 
 // A downstream packet on its way from the gateway to which the core sent it to the shard's holder.
 struct TimedPacket {
-  [[nodiscard]] TimePoint estimate_arrival_time() const { return is_stale ? earliest_time : latest_time; }
+  [[nodiscard]] TimePoint estimate_latest_time() const { return latest_time - clock_error; }
 
   BundleId bundle_id{};
   ByteView bytes;
   // It left the core's router between these times.
   TimePoint earliest_time;
   TimePoint latest_time;
-  // A slow link between two gateways has widened that interval, so its end does not estimate the arrival.
+  // A tail cannot be told from a return, because a congested link has widened that interval or the routes may flap.
   bool is_stale = false;
   // How often a gateway has forwarded it.
   uint8_t hop_count = 0;
+  // By how much the last link's propagation delay has widened each end of the interval. The *estimates* leave it out,
+  // and are exact if that delay is the same in both directions.
+  Duration clock_error{};
+  // By how much queues on that link have widened it. The estimates include that.
+  Duration queueing_error{};
 };
 
 // What all shards of a thread use of their common limits.

@@ -47,7 +47,8 @@ TimePoint PeerForwarder::poll(const ShardRecordCopy* record) {
   if (!is_connected()) return now + peer::marker_interval;
   if (now >= next_marker_time_) send_marker();
   if (has_responsive_holder()) {
-    queue_.take_packets(queue_.size(), [this](const TimedPacket& packet) { send_packet(packet); });
+    if (has_measured_offset_)
+      queue_.take_packets(queue_.size(), [this](const TimedPacket& packet) { send_packet(packet); });
     for (const peer::ForwardedProbe& probe : probes_) writer_.append_record(probe, *stream_);
     probes_.clear();
     if (link_failure_) writer_.append_record(*link_failure_, *stream_);
@@ -71,6 +72,7 @@ void PeerForwarder::connect(const ShardRecordCopy& record) {
   tenure_ = record.get_tenure();
   answer_time_ = next_marker_time_ = distant_past;
   clock_offset_ = {};
+  has_measured_offset_ = std::exchange(successor_tenure_, {}) == tenure_;
   const std::optional<SocketAddress> address = SocketAddress::parse(record.get_record().trunk_address());
   if (!address) return;
   const standby::ForwardingStart start{shard_id_, context_.options.gateway_id, tenure_};
@@ -82,7 +84,7 @@ void PeerForwarder::connect(const ShardRecordCopy& record) {
 bool PeerForwarder::handle_answer(uint64_t connection_number, ByteView message) {
   return peer::ReceiverRecords::parse_message(message, [&](const peer::Answer& answer) {
     if (connection_number != connection_count_) return;
-    answer_time_ = context_.now;
+    if (std::exchange(answer_time_, context_.now) != distant_past) has_measured_offset_ = true;
     clock_offset_.add_message(answer.send_time, context_.now);
   });
 }
@@ -111,13 +113,15 @@ void PeerForwarder::send_packet(const TimedPacket& packet) {
       *stream_);
 }
 
-// It precedes the queued packets, because the holder takes the offset between the clocks from it.
+// The holder takes the offset between the clocks from it. So it precedes the queued packets, in a message of its own
+// that fits into a new connection's first window.
 void PeerForwarder::send_marker() {
   next_marker_time_ = context_.now + peer::marker_interval;
   const TimePoint watermark = std::min(receiver_.get_watermark(), queue_.get_earliest_time());
   const auto clock_offset = static_cast<uint64_t>(clock_offset_.get_offset(context_.now).count());
   writer_.append_record(peer::Marker{peer::encode_time(context_.now), clock_offset, peer::encode_time(watermark)},
                         *stream_);
+  writer_.flush(*stream_);
 }
 
 }  // namespace stackbond

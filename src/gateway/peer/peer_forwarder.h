@@ -19,8 +19,13 @@ class PeerForwarder {
                 const PeerReceiver& receiver)
       : context_(context), shard_id_(shard_id), counters_(counters), queue_(queue), receiver_(receiver) {}
 
-  // Call it for each packet from the core, and after a handover, whose successor waits for this gateway's markers.
+  // Call it for each packet from the core.
   void record_input() { has_input_ = true; }
+  // The holder of `tenure` waits for this gateway's markers, and knows the offset between the clocks.
+  void record_handover(Incarnation tenure) {
+    has_input_ = true;
+    successor_tenure_ = tenure;
+  }
   void forward_probe(const ForeignProbe& probe);
   // Forwards to the holder that `record` names, or to nobody if that is null.
   TimePoint poll(const ShardRecordCopy* record);
@@ -54,6 +59,7 @@ class PeerForwarder {
   std::unique_ptr<OutgoingStream> stream_;
   std::unique_ptr<OutgoingStream> ending_stream_;
   Incarnation tenure_{};
+  Incarnation successor_tenure_{};
   uint64_t connection_count_ = 0;
   MessageWriter<peer::ForwarderRecords> writer_;
   // They wait like the packets.
@@ -62,6 +68,8 @@ class PeerForwarder {
   bool had_link_failure_ = false;
   // Of the latest answer on `stream_`.
   TimePoint answer_time_ = distant_past;
+  // The holder has answered a marker. A delay of the first one would otherwise shift the times of the first packets.
+  bool has_measured_offset_ = false;
   peer::ClockOffsetBound clock_offset_;
   TimePoint next_marker_time_ = distant_past;
   TimePoint next_connection_time_ = distant_past;

@@ -5,27 +5,35 @@ namespace {
 
 // A forwarder whose first packets are older has been stalled or cut off, and their flows may have moved on.
 constexpr Duration max_connection_delay = timing::progress_timeout;
-// A flow that the core port has not carried for this long after a new forwarder's connection may use that forwarder.
-constexpr Duration settling_duration = 2 * FlowSequencer::max_path_skew;
+// After a stall or a takeover, several gateways withdraw and restore their routes in any order.
+constexpr Duration max_flapping_duration = 2 * timing::stall_timeout;
 
 }  // namespace
 
-void PeerReceiver::expect_forwarder(GatewayId gateway_id) {
-  if (!is_tracking()) unordered_time_ = distant_past;
+void PeerReceiver::expect_forwarder(GatewayId gateway_id, const peer::ClockOffsetRange& clock_offset) {
+  handover_time_ = context_.now;
   link_failure_times_.clear();
+  // The output's packets precede those of the core port that already wait.
+  const FlowSequencer::SourceId source =
+      is_tracking() ? sequencer_.add_source(context_.now) : FlowSequencer::SourceId::core_port;
   peers_.push_back({.gateway_id = gateway_id,
-                    .source = sequencer_.add_source(distant_past, context_.now + peer::silence_timeout),
-                    .receive_time = context_.now});
-  output_.take_packets(output_.size(), [this](const TimedPacket& packet) {
-    sequencer_.add_packet(FlowSequencer::SourceId::core_port, packet);
-  });
+                    .source = sequencer_.add_predecessor(context_.now),
+                    .receive_time = context_.now,
+                    .clock_offset = clock_offset,
+                    .is_predecessor = true});
+  output_.take_packets(output_.size(), [&](const TimedPacket& packet) { sequencer_.add_packet(source, packet); });
+  if (source != FlowSequencer::SourceId::core_port) sequencer_.remove_source(source);
+}
+
+void PeerReceiver::cancel_expected_forwarder() {
+  const auto peer = std::ranges::find(peers_, StreamId{}, &Peer::stream_id);
+  if (peer != peers_.end()) remove_peer(peer);
 }
 
 void PeerReceiver::add_core_packet(BundleId bundle_id, ByteView bytes, TimePoint arrival_time) {
-  const Duration core_delay = std::min(context_.path.get_max_round_trip_time(), FlowSequencer::max_path_skew);
   core_arrival_time_ = arrival_time;
-  sequencer_.add_packet(FlowSequencer::SourceId::core_port,
-                        {bundle_id, bytes, arrival_time - core_delay, arrival_time});
+  sequencer_.set_core_delay(context_.path.get_max_round_trip_time());
+  sequencer_.add_core_packet(bundle_id, bytes, arrival_time);
 }
 
 void PeerReceiver::restart_connection_timeout() {
@@ -40,15 +48,10 @@ void PeerReceiver::add_connection(StreamId stream_id, SecureStream& stream, cons
     return candidate.gateway_id == start.gateway_id && candidate.stream_id == StreamId{};
   });
   if (peer == peers_.end()) {
-    if (!is_tracking()) unordered_time_ = std::min(context_.last_core_packet_time, now);
+    sequencer_.set_core_delay(context_.path.get_max_round_trip_time());
     peer = peers_.insert(peer, {.gateway_id = start.gateway_id,
-                                .source = sequencer_.add_source(now + settling_duration),
-                                .min_packet_time = std::max(unordered_time_ - FlowSequencer::max_path_skew,
-                                                            now - max_connection_delay)});
-    // The core's packets pass without waiting until the new source has settled, and overtake those that have waited for
-    // the takeover.
-    if (now < takeover_time_ + timing::resume_limit && connected_ids_.insert(start.gateway_id).second)
-      peer->min_packet_time = now + settling_duration;
+                                .source = sequencer_.add_source(now),
+                                .min_packet_time = std::max(handover_time_, now - max_connection_delay)});
   }
   peer->stream_id = stream_id;
   peer->receive_time = now;
@@ -77,29 +80,34 @@ bool PeerReceiver::handle_message(StreamId stream_id, SecureStream& stream, Byte
 }
 
 void PeerReceiver::handle_record(Peer& peer, const peer::Marker& marker) {
-  peer.max_clock_offset.add_message(marker.send_time, context_.now);
-  peer.min_clock_offset = -Duration(static_cast<int64_t>(marker.clock_offset));
-  sequencer_.set_watermark(peer.source, TimePoint(Duration(marker.watermark) + peer.min_clock_offset));
+  peer.clock_offset.add_message(marker.send_time, Duration(static_cast<int64_t>(marker.clock_offset)), context_.now);
+  const Duration min_offset = peer.clock_offset.get_min_offset(context_.now);
+  sequencer_.set_watermark(peer.source, TimePoint(Duration(marker.watermark) + min_offset));
 }
 
 void PeerReceiver::handle_record(Peer& peer, const peer::ForwardedPacket& record) {
   if (record.bytes.empty()) return;
   counters_.count_received_packet(record.bundle_id, record.sender);
-  const Duration max_offset = peer.max_clock_offset.get_offset(context_.now);
+  const Duration min_offset = peer.clock_offset.get_min_offset(context_.now);
+  const Duration max_offset = peer.clock_offset.get_max_offset(context_.now);
+  const Duration clock_error = peer.clock_offset.get_propagation_delay();
+  const TimePoint arrival_time = TimePoint(Duration(record.latest_time) + min_offset + clock_error);
+  const TimePoint stall_end_time = context_.health.get_stall_end_time();
+  const TimePoint fault_time =
+      std::max(stall_end_time > start_time_ ? stall_end_time : distant_past, output_.get_min_packet_time());
+  const Duration queueing_error = max_offset - min_offset - 2 * clock_error;
+  const bool may_flap = !peer.is_predecessor && arrival_time < fault_time + max_flapping_duration;
   const TimedPacket packet{
       .bundle_id = record.bundle_id,
       .bytes = record.bytes,
-      .earliest_time = TimePoint(Duration(record.earliest_time) + peer.min_clock_offset),
+      .earliest_time = TimePoint(Duration(record.earliest_time) + min_offset),
       .latest_time = TimePoint(Duration(record.latest_time) + max_offset),
-      .is_stale = record.is_stale || max_offset - peer.min_clock_offset > 2 * FlowSequencer::max_path_skew,
-      .hop_count = record.hop_count};
-  // A new connection's first marker can be late, which makes its packets seem later than they are.
-  const TimePoint min_arrival_time = TimePoint(Duration(record.latest_time) + peer.min_clock_offset);
-  const TimePoint time = packet.estimate_arrival_time();
-  const bool is_older = std::min(time, min_arrival_time) < peer.min_packet_time;
-  // The core port's packets that have passed since then were no tail of a slower path.
-  if (is_older && !std::exchange(peer.has_had_older_packet, true)) peer.min_packet_time += FlowSequencer::max_path_skew;
-  if (is_older || time < context_.now - FlowSequencer::max_packet_age) return output_.drop_packet(packet);
+      .is_stale = record.is_stale || may_flap || queueing_error > FlowSequencer::max_path_skew,
+      .hop_count = record.hop_count,
+      .clock_error = clock_error,
+      .queueing_error = queueing_error};
+  if (arrival_time < std::max(peer.min_packet_time, context_.now - FlowSequencer::max_packet_age))
+    return output_.drop_packet(packet);
   sequencer_.add_packet(peer.source, packet);
 }
 
@@ -108,7 +116,8 @@ void PeerReceiver::handle_record(Peer& /*peer*/, const peer::ForwardedProbe& rec
 }
 
 void PeerReceiver::handle_record(Peer& peer, const peer::LinkFailure& failure) {
-  link_failure_times_[peer.gateway_id] = TimePoint(Duration(failure.start_time) + peer.min_clock_offset);
+  link_failure_times_[peer.gateway_id] =
+      TimePoint(Duration(failure.start_time) + peer.clock_offset.get_min_offset(context_.now));
 }
 
 void PeerReceiver::handle_stream_closed(StreamId stream_id) {
@@ -117,7 +126,6 @@ void PeerReceiver::handle_stream_closed(StreamId stream_id) {
 }
 
 void PeerReceiver::remove_peer(std::vector<Peer>::iterator peer) {
-  if (!peer->has_ended) unordered_time_ = context_.now;
   sequencer_.remove_source(peer->source);
   peers_.erase(peer);
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "gateway/peer/downstream_queue.h"
 #include "gateway/peer/peer_records.h"
 
@@ -16,17 +14,16 @@ class PeerReceiver {
         shard_id_(shard_id),
         counters_(counters),
         output_(output),
-        sequencer_(context.peer_memory, output) {}
+        sequencer_(context.peer_memory, context.forwarder.get_flow_history(), output,
+                   /*has_detours=*/!context.options.zone.empty()) {}
 
   // The gateway has handed the shard over, so every flow waits for it although it has not connected yet.
-  void expect_forwarder(GatewayId gateway_id);
+  // `clock_offset` is that of the connection which has carried the handover.
+  void expect_forwarder(GatewayId gateway_id, const peer::ClockOffsetRange& clock_offset);
   // Call it while that gateway cannot connect, because the handover is not committed.
   void restart_connection_timeout();
-  // The gateway, if any, is replaced without a handover. The flows that it or its standby forward may have moved here.
-  void record_takeover(GatewayId gateway_id) {
-    takeover_time_ = gateway_id != GatewayId{} ? context_.now : distant_past;
-    connected_ids_.clear();
-  }
+  // Call it when the handover has failed.
+  void cancel_expected_forwarder();
   void add_connection(StreamId stream_id, SecureStream& stream, const standby::ForwardingStart& start);
   [[nodiscard]] bool has_connection(StreamId stream_id) const;
   // Returns false if the connection should be closed.
@@ -49,12 +46,10 @@ class PeerReceiver {
     // 0 until an expected forwarder connects.
     StreamId stream_id{};
     TimePoint receive_time;
-    // The sequencer could not tell whether a packet from before this time has been overtaken.
+    // Another holder may have delivered later packets than those from before this time.
     TimePoint min_packet_time = distant_past;
-    // The bounds of this thread's clock minus the peer's.
-    Duration min_clock_offset{};
-    peer::ClockOffsetBound max_clock_offset;
-    bool has_had_older_packet = false;
+    peer::ClockOffsetRange clock_offset;
+    bool is_predecessor = false;
     bool has_ended = false;
   };
 
@@ -75,11 +70,9 @@ class PeerReceiver {
   std::map<GatewayId, TimePoint> link_failure_times_;
   // Of the latest packet from the core port, whose queue is a FIFO.
   TimePoint core_arrival_time_ = distant_past;
-  // The latest time at which a packet may have passed without waiting for a gateway that had older ones.
-  TimePoint unordered_time_ = distant_past;
-  // The latest takeover, and the gateways that have connected soon after it.
-  TimePoint takeover_time_ = distant_past;
-  std::set<GatewayId> connected_ids_;
+  TimePoint start_time_ = context_.now;
+  // Of the latest handover to this gateway.
+  TimePoint handover_time_ = distant_past;
 };
 
 }  // namespace stackbond

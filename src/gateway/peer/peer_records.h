@@ -23,8 +23,8 @@ inline uint64_t encode_time(TimePoint time) {
 // An upper bound of this thread's clock minus another's, from the message with the least delay.
 class ClockOffsetBound {
  public:
-  void add_message(uint64_t send_time, TimePoint now) {
-    const Duration sample = now.time_since_epoch() - Duration(send_time);
+  void add_message(uint64_t send_time, TimePoint now) { add_sample(now.time_since_epoch() - Duration(send_time), now); }
+  void add_sample(Duration sample, TimePoint now) {
     offset_ = time_ == distant_past ? sample : std::min(sample, get_offset(now));
     time_ = now;
   }
@@ -34,6 +34,26 @@ class ClockOffsetBound {
  private:
   Duration offset_{};
   TimePoint time_ = distant_past;
+};
+
+// Both bounds of this thread's clock minus another's.
+class ClockOffsetRange {
+ public:
+  // `reverse_offset` is the sender's ClockOffsetBound at `send_time`.
+  void add_message(uint64_t send_time, Duration reverse_offset, TimePoint now) {
+    bound_.add_message(send_time, now);
+    reverse_bound_.add_sample(reverse_offset, now);
+    propagation_delay_ = std::clamp((get_max_offset(now) - get_min_offset(now)) / 2, Duration{}, propagation_delay_);
+  }
+  [[nodiscard]] Duration get_min_offset(TimePoint now) const { return -reverse_bound_.get_offset(now); }
+  [[nodiscard]] Duration get_max_offset(TimePoint now) const { return bound_.get_offset(now); }
+  // Returns half of the shortest round trip. More than the distance between two zones counts as congestion.
+  [[nodiscard]] Duration get_propagation_delay() const { return propagation_delay_; }
+
+ private:
+  ClockOffsetBound bound_;
+  ClockOffsetBound reverse_bound_;
+  Duration propagation_delay_ = 20ms;
 };
 
 struct Marker {

@@ -74,7 +74,6 @@ AcquiringRole::AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> pred
   const TimePoint stop_time = source_ == ledger::ShardRecord::REPLICA ? shard.last_grant_time : distant_past;
   if (!predecessor_)
     shard.packets.reject_packets_before(std::max(stop_time, shard.context.health.get_stale_packet_time()));
-  if (!predecessor_) shard.peer_receiver.record_takeover(previous_holder_id_);
   shard.start_reading_notices();
   if (!shard.record.is_committing()) propose_tenure();
 }

@@ -35,6 +35,8 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   const ShardContext& context = shard_.context;
   shard_.accounted_time = decode_accounted_time(heartbeat, context.now - Duration(heartbeat.round_trip));
   shard_.last_grant_time = context.now;
+  if (const std::optional<uint64_t> min_time = heartbeat.min_standby_time.value)
+    clock_offset_.add_message(heartbeat.send_time, Duration(heartbeat.send_time) - Duration(*min_time), context.now);
   shard_.start_reading_notices();
   if (heartbeat.is_replica_complete) shard_.replicated_tenure = tenure_;
   is_standby_required_ = heartbeat.is_standby_required;
@@ -52,7 +54,7 @@ void HolderLink::handle_record(const standby::Handover& handover) {
   // The holder may have delivered later packets than those that waited here while it still received some.
   if (!shard_.peer_forwarder.is_connected())
     shard_.packets.drop_packets_before(phase_time_ - Duration(handover.core_silence_duration));
-  shard_.peer_receiver.expect_forwarder(shard_.record.get_holder_id());
+  shard_.peer_receiver.expect_forwarder(shard_.record.get_holder_id(), clock_offset_);
   shard_.accounted_time = decode_accounted_time(handover, phase_time_);
   has_unlisted_outage_ = shard_.accounted_time < phase_time_ - 2 * standby::heartbeat_interval;
   shard_.replicated_tenure = tenure_;

@@ -54,6 +54,7 @@ class HolderLink {
   std::optional<ScopedWatch> ledger_probe_;
   Revision probed_revision_ = 0;
   Revision confirmed_revision_ = 0;
+  peer::ClockOffsetRange clock_offset_;
   Phase phase_ = Phase::replicating;
   TimePoint phase_time_;
   bool has_unlisted_outage_ = false;

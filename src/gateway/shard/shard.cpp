@@ -30,6 +30,10 @@ constexpr Duration max_forwarding_wait = timing::stall_timeout;
 // How late a steady shard of a busy thread may notice a vote, a notice or a change of the thread's health.
 constexpr Duration steady_poll_interval = standby::heartbeat_interval / 4;
 
+// The backup routes rank in the order holder, standby, earlier role. A lapse of the holder's lease thus moves no flow,
+// and neither does a commit that the previous holder reads before its successor.
+uint32_t lower_takeover_number(uint32_t number, uint32_t distance) { return number - std::min(number, distance); }
+
 }  // namespace
 
 Shard::Shard(ShardContext& context, ShardId shard_id, const ShardDirectory::Entry& placement)
@@ -89,7 +93,8 @@ TimePoint Shard::forward_to_holder() {
   if (is_serving() || !state_.peer_forwarder.is_active()) {
     retained_routes_.reset();
   } else if (has_role<StandbyRole>() && select_role_announcement().preference == RoutePreference::backup) {
-    if (!has_retained_preference()) retained_routes_ = {state_.record.get_record().takeover_number(), distant_past};
+    if (!has_retained_preference()) 
+      retained_routes_ = {lower_takeover_number(state_.record.get_record().takeover_number(), 2), distant_past};
   }
   return deadline;
 }
@@ -154,7 +159,7 @@ void Shard::end_served_tenure() {
   if (context_.forwarder.may_have_waiting_writes(state_.id))
     state_.min_offer_time = context_.now + standby::lease_duration;
   state_.position_reporter.finish_tenure(tenure);
-  state_.packets.drop_packets_before(no_deadline);
+  state_.packets.reject_packets_before(no_deadline);
   state_.counters.handle_replacement();
 }
 
@@ -223,7 +228,10 @@ std::nullopt_t Shard::set_role(Arguments... arguments) {
 // The fence keeps its bundles, so that packets can still be counted and a later replica costs no table updates.
 std::nullopt_t Shard::become_idle(bool keeps_packets) {
   context_.forwarder.close_shard(state_.id);
-  if (!keeps_packets) state_.packets.drop_packets_before(no_deadline);
+  if (!keeps_packets) {
+    state_.packets.reject_packets_before(no_deadline);
+    state_.peer_receiver.cancel_expected_forwarder();
+  }
   if (state_.notices) start_following_addresses(std::move(state_.notices));
   // A standby's takeover goes before this gateway acquires its own shard again.
   state_.acquisition_time = plan_acquisition();
@@ -247,9 +255,9 @@ std::nullopt_t Shard::start_serving(GatewayId previous_holder_id, bool has_outag
 std::nullopt_t Shard::finish_handover() {
   const bool has_full_path =
       context_.path.get_quality() == PathQuality::full && !std::get<HandoverRole>(role_).had_no_path;
-  retained_routes_ = {served_takeover_number_, context_.now + (has_full_path ? retained_preference_duration : 0s),
+  retained_routes_ = {lower_takeover_number(served_takeover_number_, has_full_path ? 0 : 2), context_.now + (has_full_path ? retained_preference_duration : 0s),
                       list_prefixes({RoutePreference::preferred})};
-  state_.peer_forwarder.record_input();
+  state_.peer_forwarder.record_handover(state_.record.get_tenure());
   return become_idle(/*keeps_packets=*/true);
 }
 
@@ -410,7 +418,8 @@ bool Shard::has_current_fence() const {
 
 Shard::Announcement Shard::get_announcement() const {
   Announcement announcement = select_role_announcement();
-  announcement.takeover_number = state_.record.get_record().takeover_number();
+  announcement.takeover_number =
+      lower_takeover_number(state_.record.get_record().takeover_number(), is_named_holder() ? 0 : 1);
   if (!retained_routes_ || announcement.preference == RoutePreference::preferred) return announcement;
   const bool is_preferred = has_retained_preference();
   if (!is_preferred && announcement.preference == RoutePreference::backup) return announcement;
