@@ -18,7 +18,7 @@ constexpr Duration short_route_duration = 32ms;
 constexpr Duration long_route_duration = 100ms;
 // A shorter route cannot be told from the tail of a slower path, if the delays differ or the flow pauses.
 constexpr Duration unambiguous_route_duration = 61ms;
-constexpr Duration max_zone_round_trip = 30ms;
+constexpr Duration max_handover_round_trip = 30ms;
 // Longer than any run.
 constexpr Duration forever = 1000s;
 // After the last route change.
@@ -135,7 +135,7 @@ void add_path_skew(RandomStream& random, SimulationPlan& plan) {
 void add_zones(RandomStream& random, SimulationPlan& plan) {
   ServerSettings& servers = plan.scenario.servers;
   servers.zones.count = 2 + random.draw_index(2);
-  servers.zones.round_trip = std::min(random.draw_duration(2 * max_zone_round_trip), max_zone_round_trip);
+  servers.zones.round_trip = std::min(random.draw_duration(2 * max_handover_round_trip), max_handover_round_trip);
   servers.count = 2 * servers.zones.count;
   servers.gateway_count = servers.zones.count * (servers.zones.count == 2 ? 1 + random.draw_index(2) : 1);
   servers.fabric_mtu = max_packet_size;

@@ -205,9 +205,10 @@ size_t run_random_route_changes(SequencerHarness& harness, uint64_t seed, bool h
   };
   std::mt19937_64 random(seed);
   const auto draw_duration = [&](Duration limit) { return static_cast<int>(random() % (limit / 1ms + 1)) * 1ms; };
-  std::array sources{Source{harness.sequencer.add_predecessor(sequencer_start), draw_duration(max_skew), draw_duration(20ms)},
-                     Source{harness.sequencer.add_source(sequencer_start), draw_duration(max_skew), draw_duration(20ms)},
-                     Source{SourceId::core_port, draw_duration(max_skew)}};
+  std::array sources{
+      Source{harness.sequencer.add_predecessor(sequencer_start), draw_duration(max_skew), draw_duration(20ms)},
+      Source{harness.sequencer.add_source(sequencer_start), draw_duration(max_skew), draw_duration(20ms)},
+      Source{SourceId::core_port, draw_duration(max_skew)}};
   constexpr TimePoint last_change_time = sequencer_start + 2s;
   size_t packet_count = 0;
   for (uint8_t flow = 1; flow <= 4; ++flow) {

@@ -7,8 +7,8 @@
 
 #include "gateway/peer/peer_receiver.h"
 #include "gateway/shard/shard_record_copy.h"
-#include "tests/support/memory_store.h"
 #include "tests/support/buffered_io.h"
+#include "tests/support/memory_store.h"
 
 namespace stackbond {
 namespace {

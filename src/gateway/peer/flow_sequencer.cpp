@@ -219,7 +219,8 @@ FlowSequencer::Runs FlowSequencer::list_runs(const Flow& flow) {
   if (oldest == nullptr) return runs;
   visit_list(flow, [&](SourceId source, const TimedPacket& packet, uint64_t /*index*/) {
     const Duration clock_error = source == flow.source ? 0s : packet.clock_error + oldest->clock_error;
-    if (packet.earliest_time + clock_error <= oldest->latest_time + return_window) get_run(source).bounds.add_packet(packet);
+    if (packet.earliest_time + clock_error <= oldest->latest_time + return_window)
+      get_run(source).bounds.add_packet(packet);
   });
   return runs;
 }
@@ -286,14 +287,16 @@ void FlowSequencer::advance_flow(Flow& flow) {
         current.first_packet->earliest_time <= start_time + max_path_skew) {
       return release_packets(flow, flow.source, start_time + max_path_skew);
     }
-    follows_tail = evidence == Evidence::confirmed && !(flow.has_left_core_port && next->source == SourceId::core_port &&
-                                                         next->first_packet->earliest_time < handover_time_ + min_idle_duration);
+    follows_tail =
+        evidence == Evidence::confirmed && !(flow.has_left_core_port && next->source == SourceId::core_port &&
+                                             next->first_packet->earliest_time < handover_time_ + min_idle_duration);
   }
   TimePoint end_time = no_deadline;
   for (const Run& run : runs) {
     if (&run == next || run.first_packet == nullptr) continue;
     // The flow's own source keeps the packets whose order is in doubt. Another one gets only the older ones.
-    const Duration clock_error = next == &current ? 0s : run.first_packet->clock_error + next->first_packet->clock_error;
+    const Duration clock_error =
+        next == &current ? 0s : run.first_packet->clock_error + next->first_packet->clock_error;
     end_time = std::min(end_time, run.first_packet->latest_time - clock_error);
   }
   release_packets(flow, next->source, end_time, follows_tail);

@@ -97,15 +97,14 @@ void PeerReceiver::handle_record(Peer& peer, const peer::ForwardedPacket& record
       std::max(stall_end_time > start_time_ ? stall_end_time : distant_past, output_.get_min_packet_time());
   const Duration queueing_error = max_offset - min_offset - 2 * clock_error;
   const bool may_flap = !peer.is_predecessor && arrival_time < fault_time + max_flapping_duration;
-  const TimedPacket packet{
-      .bundle_id = record.bundle_id,
-      .bytes = record.bytes,
-      .earliest_time = TimePoint(Duration(record.earliest_time) + min_offset),
-      .latest_time = TimePoint(Duration(record.latest_time) + max_offset),
-      .is_stale = record.is_stale || may_flap || queueing_error > FlowSequencer::max_path_skew,
-      .hop_count = record.hop_count,
-      .clock_error = clock_error,
-      .queueing_error = queueing_error};
+  const TimedPacket packet{.bundle_id = record.bundle_id,
+                           .bytes = record.bytes,
+                           .earliest_time = TimePoint(Duration(record.earliest_time) + min_offset),
+                           .latest_time = TimePoint(Duration(record.latest_time) + max_offset),
+                           .is_stale = record.is_stale || may_flap || queueing_error > FlowSequencer::max_path_skew,
+                           .hop_count = record.hop_count,
+                           .clock_error = clock_error,
+                           .queueing_error = queueing_error};
   if (arrival_time < std::max(peer.min_packet_time, context_.now - FlowSequencer::max_packet_age))
     return output_.drop_packet(packet);
   sequencer_.add_packet(peer.source, packet);

@@ -93,7 +93,7 @@ TimePoint Shard::forward_to_holder() {
   if (is_serving() || !state_.peer_forwarder.is_active()) {
     retained_routes_.reset();
   } else if (has_role<StandbyRole>() && select_role_announcement().preference == RoutePreference::backup) {
-    if (!has_retained_preference()) 
+    if (!has_retained_preference())
       retained_routes_ = {lower_takeover_number(state_.record.get_record().takeover_number(), 2), distant_past};
   }
   return deadline;
@@ -255,7 +255,8 @@ std::nullopt_t Shard::start_serving(GatewayId previous_holder_id, bool has_outag
 std::nullopt_t Shard::finish_handover() {
   const bool has_full_path =
       context_.path.get_quality() == PathQuality::full && !std::get<HandoverRole>(role_).had_no_path;
-  retained_routes_ = {lower_takeover_number(served_takeover_number_, has_full_path ? 0 : 2), context_.now + (has_full_path ? retained_preference_duration : 0s),
+  retained_routes_ = {lower_takeover_number(served_takeover_number_, has_full_path ? 0 : 2),
+                      context_.now + (has_full_path ? retained_preference_duration : 0s),
                       list_prefixes({RoutePreference::preferred})};
   state_.peer_forwarder.record_handover(state_.record.get_tenure());
   return become_idle(/*keeps_packets=*/true);
