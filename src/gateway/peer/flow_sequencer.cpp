@@ -237,7 +237,8 @@ FlowSequencer::Evidence FlowSequencer::judge_tail(const Run& run, const Run& nex
   const bool has_moved = tail.estimated_latest_time <= next.estimated_earliest_time;
   const bool fits_estimates = tail.estimated_earliest_time <= start_time + max_path_skew &&
                               (is_expected || (run.start_time <= start_time && (is_measured || has_moved)));
-  const bool is_stale = tail.is_stale || next.is_stale || packet.is_stale;
+  const bool is_stale = tail.is_stale || next.is_stale || packet.is_stale ||
+                        packet.earliest_time + packet.clock_error < start_time - min_idle_duration;
   return !is_stale && fits_estimates ? Evidence::confirmed : Evidence::doubtful;
 }
 

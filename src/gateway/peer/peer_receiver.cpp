@@ -12,6 +12,7 @@ constexpr Duration max_flapping_duration = 2 * timing::stall_timeout;
 
 void PeerReceiver::expect_forwarder(GatewayId gateway_id, const peer::ClockOffsetRange& clock_offset) {
   handover_time_ = context_.now;
+  oldest_waiting_time_ = std::min(output_.get_earliest_time(), get_watermark());
   link_failure_times_.clear();
   // The output's packets precede those of the core port that already wait.
   const FlowSequencer::SourceId source =
@@ -82,7 +83,9 @@ bool PeerReceiver::handle_message(StreamId stream_id, SecureStream& stream, Byte
 void PeerReceiver::handle_record(Peer& peer, const peer::Marker& marker) {
   peer.clock_offset.add_message(marker.send_time, Duration(static_cast<int64_t>(marker.clock_offset)), context_.now);
   const Duration min_offset = peer.clock_offset.get_min_offset(context_.now);
-  sequencer_.set_watermark(peer.source, TimePoint(Duration(marker.watermark) + min_offset));
+  const TimePoint watermark(Duration(marker.watermark) + min_offset);
+  // The packets from a predecessor's trunks can be older than its watermark.
+  if (!peer.is_predecessor || watermark >= handover_time_) sequencer_.set_watermark(peer.source, watermark);
 }
 
 void PeerReceiver::handle_record(Peer& peer, const peer::ForwardedPacket& record) {
@@ -97,16 +100,20 @@ void PeerReceiver::handle_record(Peer& peer, const peer::ForwardedPacket& record
       std::max(stall_end_time > start_time_ ? stall_end_time : distant_past, output_.get_min_packet_time());
   const Duration queueing_error = max_offset - min_offset - 2 * clock_error;
   const bool may_flap = !peer.is_predecessor && arrival_time < fault_time + max_flapping_duration;
-  const TimedPacket packet{.bundle_id = record.bundle_id,
-                           .bytes = record.bytes,
-                           .earliest_time = TimePoint(Duration(record.earliest_time) + min_offset),
-                           .latest_time = TimePoint(Duration(record.latest_time) + max_offset),
-                           .is_stale = record.is_stale || may_flap || queueing_error > FlowSequencer::max_path_skew,
-                           .hop_count = record.hop_count,
-                           .clock_error = clock_error,
-                           .queueing_error = queueing_error};
+  TimedPacket packet{.bundle_id = record.bundle_id,
+                     .bytes = record.bytes,
+                     .earliest_time = TimePoint(Duration(record.earliest_time) + min_offset),
+                     .latest_time = TimePoint(Duration(record.latest_time) + max_offset),
+                     .is_stale = record.is_stale || may_flap || queueing_error > FlowSequencer::max_path_skew,
+                     .hop_count = record.hop_count,
+                     .clock_error = clock_error,
+                     .queueing_error = queueing_error};
   if (arrival_time < std::max(peer.min_packet_time, context_.now - FlowSequencer::max_packet_age))
     return output_.drop_packet(packet);
+  // The predecessor does not know for how long a packet has waited for a trunk.
+  if (peer.is_predecessor && packet.hop_count > 1 && packet.earliest_time < handover_time_)
+    packet.earliest_time =
+        std::min(packet.earliest_time, std::max(oldest_waiting_time_, output_.get_min_packet_time()));
   sequencer_.add_packet(peer.source, packet);
 }
 

@@ -71,8 +71,9 @@ class PeerReceiver {
   // Of the latest packet from the core port, whose queue is a FIFO.
   TimePoint core_arrival_time_ = distant_past;
   TimePoint start_time_ = context_.now;
-  // Of the latest handover to this gateway.
+  // Of the latest handover to this gateway, and of the oldest packet that it then had.
   TimePoint handover_time_ = distant_past;
+  TimePoint oldest_waiting_time_ = no_deadline;
 };
 
 }  // namespace stackbond
