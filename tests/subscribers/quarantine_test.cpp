@@ -1,4 +1,5 @@
 #include "gateway/shard/address_quarantine.h"
+#include "ledger/etcd/transaction_batch.h"
 #include "ledger/subscriber_record.h"
 #include "tests/gateway/gateway_fixture.h"
 
@@ -62,6 +63,19 @@ TEST_F(GatewayQuarantine, EachBindingHasItsOwnTime) {
   EXPECT_NE(store_.read_key(route_key).revision, 0);
   run_for(1s);
   EXPECT_EQ(store_.read_key(route_key).revision, 0);
+}
+
+TEST_F(GatewayQuarantine, FreesMoreBindingsThanOneTransactionHolds) {
+  for (int index = 0; index < 200; ++index) {
+    removed_.add_quarantined_bindings("203.0.113." + std::to_string(index) + "/32");
+    store_.write_key(make_binding_key(*removed_.quarantined_bindings().rbegin()), "7");
+  }
+  write_record(bundle_id, removed_);
+  store_.before_transaction = [](const Transaction& transaction) { EXPECT_TRUE(etcd::fits_in_batch(transaction)); };
+  run_for(quarantine_duration);
+  for (int round = 0; round < 3; ++round) run_for(2s);
+  for (const std::string& binding : removed_.quarantined_bindings())
+    EXPECT_EQ(store_.read_key(make_binding_key(binding)).revision, 0) << binding;
 }
 
 TEST_F(GatewayQuarantine, EndsAlthoughTheNoticeIsNewerThanTheRecord) {

@@ -14,4 +14,4 @@ are stored in pages of 500, the report and a quarantine's transaction have a bou
 Each process keeps one for every name that was ever removed.
 
 **Test.** `SecureStream.CarriesManagementResponsesOfAnySize`, `RestoreTest.KeepsAnyNumberOfTombstonesInSmallValuesAndInTheirOrder`,
-`RestoreTest.RefusesAnOversizedTransactionWithAnError`, `tests/faults/restore/removed_profiles_crash_hosts_in_restore.py`. The bounds of the report and the quarantine have none.
+`RestoreTest.RefusesAnOversizedTransactionWithAnError`, `tests/faults/restore/removed_profiles_crash_hosts_in_restore.py`. `GatewayQuarantine.FreesMoreBindingsThanOneTransactionHolds`. The bound of the report has none.

@@ -12,3 +12,4 @@ left, an addition fails and names that command. [restore_survivors.md](../../res
 **Cost.** A nearly full pool takes no new subscriber until the operator confirms. `status` counts withheld addresses as free.
 
 **Test.** `RestoreTest.WithholdsTheAddressesOfLostSubscribersUntilItIsConfirmed`, `RandomRestoreTest`.
+`tests/faults/restore/restore_frees_named_address_of_lost_subscriber.py` shows the limit, as an expected failure.

@@ -55,7 +55,7 @@ bool LedgerSaver::try_save_keys(Port client_port) {
   const Revision revision = scanner.scan_keys(LedgerScanner::Scope::without_indexes, [&](KeyValue entry) {
     if (is_cancelled_) throw std::runtime_error("the process is ending");
     writer.add_entry(std::move(entry));
-    key_count_ = writer.get_key_count();
+    ++progress_count_;
   });
   writer.commit_backup(creation_time, revision);
   return true;
@@ -74,6 +74,7 @@ void LedgerSaver::save_directory_copy() {
   const Duration timeout = min_copy_start_timeout + std::chrono::seconds(disk_.get_database_size() >> 20);
   try {
     for (const TimePoint deadline = read_monotonic_clock() + timeout; !etcd.poll_exit_status();) {
+      ++progress_count_;
       if (try_save_keys(Port::staging)) return;
       if (is_cancelled_ || read_monotonic_clock() >= deadline)
         throw std::runtime_error("etcd does not answer with a copy of the data");

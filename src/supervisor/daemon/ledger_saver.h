@@ -25,7 +25,8 @@ class LedgerSaver {
   // Returns true once the keys are saved for `generation`, or the saved file states that the data is damaged.
   bool poll_save(uint64_t generation);
 
-  [[nodiscard]] uint64_t get_key_count() const { return key_count_; }
+  // Rises with each key, and while etcd opens the copy.
+  [[nodiscard]] uint64_t get_progress_count() const { return progress_count_; }
   // Empty unless the latest attempt has failed.
   [[nodiscard]] const std::string& get_error() const { return error_; }
 
@@ -39,7 +40,7 @@ class LedgerSaver {
   // That for which task_ was started.
   uint64_t generation_ = 0;
   std::string error_;
-  std::atomic<uint64_t> key_count_ = 0;
+  std::atomic<uint64_t> progress_count_ = 0;
   std::atomic<bool> is_cancelled_ = false;
   // The last member, because its destructor waits for the thread.
   std::future<void> task_;

@@ -431,7 +431,7 @@ class Supervisor {
     } else {
       status.set_warning(ledger_saver_.get_error().empty() ? usage_store_.get_warning() : ledger_saver_.get_error());
     }
-    status.set_saved_key_count(ledger_saver_.get_key_count());
+    status.set_saved_key_count(ledger_saver_.get_progress_count());
     status.set_zone(config_.zone);
     status.set_database_size(disk_.get_database_size());
     return status;
