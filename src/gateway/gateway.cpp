@@ -15,6 +15,10 @@ namespace {
 constexpr size_t max_notices_per_poll = 256;
 // For how long a thread that has stopped serving waits for its accounts to be saved. The process ends within 1 s.
 constexpr Duration final_shutdown_duration = timing::stall_timeout - timing::silence_timeout;
+// A restarted gateway has its shards again within this time. A drain waits for that, or a quick rolling restart would
+// leave the shards of three gateways to the others. They have room for those of a thread that is less busy than this.
+constexpr Duration max_return_duration = timing::resume_limit + 2 * timing::stall_timeout;
+constexpr double min_waiting_busy_share = 1.0 / 3;
 // A running thread reads a full core port within this time, even if that never becomes empty.
 constexpr Duration max_backlog_age = timing::stall_timeout / 2;
 // Per poll. Polling a shard costs as much as a few packets, because those have evicted its state from the caches.
@@ -188,15 +192,26 @@ class Gateway::Impl {
   }
 
   void update_drain() {
-    const auto list_gateway_ids = [this] {
-      std::set<uint32_t> ids;
-      for (const auto& [gateway_id, gateway] : context_.directory.get_gateways()) ids.insert(to_underlying(gateway_id));
-      return ids;
-    };
-    slow_host_guard_.update(context_.load, list_gateway_ids, context_.now);
+    slow_host_guard_.update(
+        context_.load, [this] { return list_available_ids(); }, context_.now);
     const bool is_requested = context_.directory.is_drained() || shutdown_deadline_ != no_deadline;
     context_.is_slow = slow_host_guard_.is_drained() && !is_requested;
     context_.is_draining = is_requested || context_.is_slow;
+    context_.awaits_returns = is_requested && context_.now < context_.drain_start_time + max_return_duration &&
+                              context_.load.busy_share >= min_waiting_busy_share && is_any_shard(&Shard::is_displaced);
+  }
+
+  // A gateway that is stopped or drained is still registered, but has no role.
+  [[nodiscard]] std::set<uint32_t> list_available_ids() const {
+    std::set<uint32_t> ids = slow_host_guard_.list_running_slow_ids(context_.now);
+    for (const auto& [shard_id, shard] : shards_)
+      ids.insert({shard.get_record().holder_id(), shard.get_record().standby_id()});
+    for (const auto& [shard_id, shard] : shards_) {
+      if (shard.get_record().needs_successor()) ids.erase(shard.get_record().holder_id());
+    }
+    ids.erase(0);
+    ids.insert(to_underlying(options_.gateway_id));
+    return ids;
   }
 
   void create_shards() {

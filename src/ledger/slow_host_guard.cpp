@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include <charconv>
+
 #include "ledger/keys.h"
 
 namespace stackbond {
@@ -11,6 +13,7 @@ namespace {
 // The keys are outside ledger_prefix, so no backup has them.
 constexpr std::string_view late_process_prefix = "/stackbond/late/";
 constexpr std::string_view slow_value = "slow";
+constexpr Duration repetition_interval = SlowHostGuard::min_hold_down / 3;
 
 // A single pause raises the share however long it lasts, so only separate stalls count.
 constexpr Duration min_stall_interval = 700ms;
@@ -42,13 +45,27 @@ void SlowHostGuard::apply_update(const WatchUpdate& update) {
     if (entry.key == key_) is_writing_ = false;
     reports_.erase(entry.key);
     if (entry.revision == 0) continue;
-    reports_[entry.key] = {parse_key_id(entry.key).value_or(0), entry.value == slow_value ? State::slow : State::late,
-                           entry.revision};
+    Report& report = reports_[entry.key] = {parse_key_id(entry.key).value_or(0), State::late, entry.revision,
+                                            entry.revision, update_time_};
+    if (!entry.value.starts_with(slow_value)) continue;
+    report.state = State::slow;
+    std::from_chars(entry.value.data() + slow_value.size(), entry.value.data() + entry.value.size(),
+                    report.first_revision);
   }
+}
+
+std::set<uint32_t> SlowHostGuard::list_running_slow_ids(TimePoint now) const {
+  std::set<uint32_t> ids;
+  for (const auto& [key, report] : reports_) {
+    if (report.state == State::slow && now < report.receive_time + 2 * repetition_interval)
+      ids.insert(report.process_id);
+  }
+  return ids;
 }
 
 void SlowHostGuard::update(const ThreadLoad& load, const std::function<std::set<uint32_t>()>& list_available_ids,
                            TimePoint now) {
+  update_time_ = now;
   observe_load(load, now);
   const bool is_overloaded = 2 * overloaded_stall_count_ > stall_count_;
   const bool has_evidence = stall_count_ >= slow_stall_count && late_share_ >= min_slow_late_share && !is_overloaded;
@@ -97,8 +114,8 @@ bool SlowHostGuard::is_within_limit(const std::set<uint32_t>& available_ids) con
   std::map<uint32_t, Revision> first_revisions;
   for (const auto& [key, report] : reports_) {
     if (report.state != State::slow || !available_ids.contains(report.process_id)) continue;
-    Revision& revision = first_revisions.try_emplace(report.process_id, report.revision).first->second;
-    revision = std::min(revision, report.revision);
+    Revision& revision = first_revisions.try_emplace(report.process_id, report.first_revision).first->second;
+    revision = std::min(revision, report.first_revision);
   }
   const auto own = first_revisions.find(process_id_);
   if (own == first_revisions.end() || available_ids.size() < 2) return false;
@@ -110,9 +127,12 @@ bool SlowHostGuard::is_within_limit(const std::set<uint32_t>& available_ids) con
 void SlowHostGuard::write_report() {
   const auto entry = reports_.find(key_);
   const Report stored = entry != reports_.end() ? entry->second : Report{};
-  if (!is_loaded_ || is_writing_ || stored.state == state_) return;
+  const bool is_repetition_due =
+      stored.state == State::slow && update_time_ >= stored.receive_time + repetition_interval;
+  if (!is_loaded_ || is_writing_ || (stored.state == state_ && !is_repetition_due)) return;
   std::optional<std::string> value;
   if (state_ != State::punctual) value = state_ == State::slow ? slow_value : "late";
+  if (stored.state == state_) *value += std::to_string(stored.first_revision);
   is_writing_ = true;
   store_.commit_transaction({{{key_, stored.revision}}, {{key_, value}}}, [](const TransactionResult& /*result*/) {});
 }

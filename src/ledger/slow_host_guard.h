@@ -27,6 +27,8 @@ class SlowHostGuard {
   // work. `list_available_ids` returns the processes of this role that could do it, with this one.
   void update(const ThreadLoad& load, const std::function<std::set<uint32_t>()>& list_available_ids, TimePoint now);
   [[nodiscard]] bool is_drained() const { return is_drained_; }
+  // A slow process repeats its report, because its key outlives it.
+  [[nodiscard]] std::set<uint32_t> list_running_slow_ids(TimePoint now) const;
 
  private:
   enum class State : uint8_t { punctual, late, slow };
@@ -35,6 +37,9 @@ class SlowHostGuard {
     uint32_t process_id = 0;
     State state = State::punctual;
     Revision revision = 0;
+    // That of the first report of this state, which a repeated one has in its value.
+    Revision first_revision = 0;
+    TimePoint receive_time = distant_past;
   };
 
   void apply_update(const WatchUpdate& update);
@@ -56,6 +61,7 @@ class SlowHostGuard {
   // The stalls since late_share_ was last negligible, and those of them that fell into an overload.
   int stall_count_ = 0;
   int overloaded_stall_count_ = 0;
+  TimePoint update_time_ = distant_past;
   TimePoint stall_time_ = distant_past;
   Duration hold_down_{};
   TimePoint hold_down_end_time_ = distant_past;

@@ -99,7 +99,9 @@ DrainOutlook BundleMover::assess_drain() {
     const control::Bid* const bid = environment_.bid_book.find_bid(server_id);
     // Only a server that could own bundles lists shards. One that is shutting down also offers no slot.
     const bool has_shards = bid != nullptr && !bid->shard_ids().empty();
-    outlook.has_free_slot |= bid == nullptr || bid->bundle_count() < bid->max_bundles();
+    // One that has drained itself returns when it finds no other peer.
+    const bool is_slow = bid != nullptr && bid->max_fallback_bundles() > 0 && !directory_.is_drained(server_id);
+    outlook.has_free_slot |= bid == nullptr || is_slow || bid->bundle_count() < bid->max_bundles();
     outlook.has_running_peer |= bid == nullptr || bid->max_bundles() > 0 || has_shards;
     outlook.has_holder |= has_shards;
   }

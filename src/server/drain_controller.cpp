@@ -35,7 +35,8 @@ void DrainController::observe_thread_load(const ThreadLoad& load, bool has_avail
     if (!has_available_peers) return std::set<uint32_t>{to_underlying(context_.self_id)};
     std::set<uint32_t> ids;
     for (const ServerId id : directory_.get_active_ids()) {
-      if (!directory_.is_drained(id)) ids.insert(to_underlying(id));
+      if (!directory_.is_drained(id) && (directory_.find_member(id)->seed || id == context_.self_id))
+        ids.insert(to_underlying(id));
     }
     return ids;
   };

@@ -43,6 +43,13 @@ TEST_F(RolePlacementTest, HealthyShardStaysUntilItsStandbyRanksHigher) {
   EXPECT_EQ(decide_handover(), std::nullopt);
 }
 
+TEST_F(RolePlacementTest, OnlyARequestedDrainMovesAShardToAnOverloadedStandby) {
+  input.holder.is_draining = peer.health.is_overloaded = true;
+  EXPECT_EQ(decide_handover(), HandoverReason::drain);
+  input.is_slow = true;
+  EXPECT_EQ(decide_handover(), std::nullopt);
+}
+
 TEST_F(RolePlacementTest, OverloadedHolderReturnsAShardOnlyToAGatewayWithSpareCapacity) {
   peer.outranks_holder = input.holder.is_overloaded = true;
   EXPECT_EQ(decide_handover(), HandoverReason::placement);

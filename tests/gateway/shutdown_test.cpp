@@ -115,5 +115,43 @@ TEST_F(GatewayShutdownTest, HolderThatReachesItsTimeoutSavesItsAccounts) {
   EXPECT_EQ(saved_count, response.bundle_counters(0).down().lost_packets_by_reason().at("no_owner"));
 }
 
+// Five gateways restart in turn, each as soon as the previous one runs again.
+TEST(RollingRestartTest, BusyGatewayKeepsItsShardsUntilThePreviousOneHasItsOwn) {
+  constexpr uint16_t shard_count = 32;
+  GatewayGroup group;
+  group.add_pool("100.64.0.0/12", 0, shard_count);
+  for (uint16_t id = 1; id <= 3; ++id) group.start_witness(id);
+  std::vector<GatewayGroup::Node*> nodes;
+  for (uint16_t id = 1; id <= 5; ++id) nodes.push_back(&group.start_gateway(id));
+  group.run_for(6s);
+  const auto count_shards = [&](const GatewayGroup::Node* node) {
+    int count = 0;
+    for (uint16_t id = 1; id <= shard_count; ++id)
+      count += node->gateway->get_role_name(ShardId{id}) == "holder" ? 1 : 0;
+    return count;
+  };
+  const auto run_busy_step = [&] {
+    for (GatewayGroup::Node* node : nodes)
+      node->gateway->record_iteration(GatewayGroup::step_duration * 4 / 5, 0, group.now);
+    group.run_for(GatewayGroup::step_duration);
+  };
+  for (int count = 0; count < 100; ++count) run_busy_step();
+  std::vector<int> initial_counts;
+  std::ranges::transform(nodes, std::back_inserter(initial_counts), count_shards);
+  ASSERT_THAT(initial_counts, testing::Each(testing::Gt(0)));
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index]->gateway->start_shutdown(group.now, Gateway::shutdown_timeout);
+    const TimePoint start_time = group.now;
+    while (count_shards(nodes[index]) > 0) run_busy_step();
+    if (index > 0) {
+      EXPECT_GE(count_shards(nodes[index - 1]), initial_counts[index - 1]) << index;
+    }
+    while (!nodes[index]->gateway->is_finished()) run_busy_step();
+    EXPECT_LT(group.now - start_time, 6s);
+    nodes[index]->is_paused = true;
+    nodes[index] = &group.start_gateway(static_cast<uint16_t>(index + 1));
+  }
+}
+
 }  // namespace
 }  // namespace stackbond

@@ -90,6 +90,56 @@ TEST_P(SlowHostTest, SlowServerTakesTheChannelsOfItsOnlyPeerIfThatIsLossy) {
   finish_and_expect_pass(simulation);
 }
 
+TEST_P(SlowHostTest, OnlyHostThatCanServeDoesNotDrainItself) {
+  SimulationPlan plan = make_slow_host_plan(GetParam(), 12s);
+  plan.is_lossless = false;
+  plan.scenario.servers.seed_bids = {"default", "forward-only", "forward-only", "forward-only"};
+  for (const size_t index : {1, 2})
+    add_fault(plan, FaultKind::gateway_crash, 500ms, std::nullopt).gateway_index = index;
+  for (const FabricHost host : {get_server_host(0), get_gateway_host(0)}) add_stalls(plan, host, 0.2, 10s);
+  Simulation simulation(plan);
+  simulation.run_until(first_stall_time + 9s);
+  EXPECT_FALSE(query_host(simulation, get_server_host(0)).server().is_slow());
+  EXPECT_FALSE(query_host(simulation, get_gateway_host(0)).gateway().is_slow());
+}
+
+TEST_P(SlowHostTest, SlowGatewayPreventsTheDrainOfAnotherOnlyWhileItRuns) {
+  SimulationPlan plan = make_slow_host_plan(GetParam(), 65s);
+  plan.scenario.groups[0].count = 1;
+  plan.scenario.traffic.interactive_interval = 1s;
+  add_stalls(plan, get_gateway_host(0), 0.2, 38s);
+  const size_t first_index = plan.disturbances.size();
+  add_stalls(plan, get_gateway_host(1), 0.2, 50s);
+  for (Disturbance& pause : std::span(plan.disturbances).subspan(first_index)) pause.start += 12s;
+  add_fault(plan, FaultKind::gateway_crash, 41s, std::nullopt);
+  Simulation simulation(plan);
+  simulation.run_until(38s);
+  EXPECT_TRUE(query_host(simulation, get_gateway_host(0)).gateway().is_slow());
+  EXPECT_FALSE(query_host(simulation, get_gateway_host(1)).gateway().is_slow());
+  simulation.run_until(62s);
+  EXPECT_TRUE(query_host(simulation, get_gateway_host(1)).gateway().is_slow());
+}
+
+TEST_P(SlowHostTest, SlowHostsTakeTheWorkOfTheirOnlyPeersThatRestart) {
+  SimulationPlan plan = make_slow_host_plan(GetParam(), 26s);
+  plan.scenario.servers.count = 2;
+  plan.scenario.servers.gateway_count = 2;
+  for (const FabricHost host : {get_server_host(1), get_gateway_host(1)}) add_stalls(plan, host, 0.2, 10s);
+  Simulation simulation(plan);
+  simulation.run_until(14s);
+  ASSERT_TRUE(query_host(simulation, get_server_host(1)).server().is_slow());
+  ASSERT_TRUE(query_host(simulation, get_gateway_host(1)).gateway().is_slow());
+  VirtualGroup& group = simulation.get_group();
+  group.gateways[0].start_shutdown();
+  simulation.run_until(19s);
+  EXPECT_TRUE(group.gateways[0].is_finished());
+  EXPECT_EQ(read_first_shard(simulation).holder_id(), 2);
+  EXPECT_EQ(read_first_shard(simulation).source(), ledger::ShardRecord::HANDOVER);
+  group.servers[0].start_shutdown();
+  finish_and_expect_pass(simulation);
+  EXPECT_EQ(group.count_bundles()[0], 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowHostTest, testing::Range<uint64_t>(1, 4));
 
 TEST(RefillTest, ReturnedServersGetTheirShareWithinTwentySecondsAndKeepIt) {

@@ -190,6 +190,8 @@ PlacementInput HolderRole::collect_placement_input() const {
       // Routers that are merely late get twice as long in each tenure, so the shard stops moving.
       .awaits_late_routers = context_.path.depends_on_forwarder() &&
                              now - start_time_ < context_.health.get_hold_down_duration_before(start_time_),
+      .is_slow = context_.is_slow,
+      .awaits_returns = context_.awaits_returns,
       .standby_silence = now - standby_grant_time_,
       .is_standby_outranked = outranked_revision_ == shard_.record.get_revision()};
   const bool is_vacant = shard_.record.get_standby_id() == GatewayId{};

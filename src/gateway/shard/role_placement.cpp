@@ -86,7 +86,10 @@ std::optional<HandoverReason> find_planned_move(const PlacementInput& input, con
       !input.awaits_late_routers && !has_overload) {
     return HandoverReason::core_path_degraded;
   }
-  if (holder.is_draining) return HandoverReason::drain;
+  if (holder.is_draining) {
+    const bool must_wait = input.is_slow ? standby.is_overloaded : input.awaits_returns && !peer.outranks_holder;
+    return must_wait ? std::nullopt : std::optional(HandoverReason::drain);
+  }
   const bool is_return_due = peer.outranks_holder && *peer.responsive_duration >= return_delay &&
                              !standby.is_held_down && standby.stable_path_quality >= holder.path_quality &&
                              !has_far_fewer_trunks(standby.steady_trunk_count, holder.working_trunk_count);
@@ -123,7 +126,8 @@ bool accepts_drained_standby(const GatewayHealth& holder) {
 
 StandbyFields StandbyFields::from_record(const ledger::ShardRecord& record) {
   return {static_cast<GatewayId>(record.standby_id()), record.standby_fitness(),
-          static_cast<GatewayId>(record.failed_standby_id()), record.accepts_drained_standby()};
+          static_cast<GatewayId>(record.failed_standby_id()), record.accepts_drained_standby(),
+          record.needs_successor()};
 }
 
 void StandbyFields::write_to(ledger::ShardRecord& record) const {
@@ -131,6 +135,7 @@ void StandbyFields::write_to(ledger::ShardRecord& record) const {
   record.set_standby_fitness(standby_fitness);
   record.set_failed_standby_id(to_underlying(failed_standby_id));
   record.set_accepts_drained_standby(accepts_drained_standby);
+  record.set_needs_successor(needs_successor);
 }
 
 Placement decide_placement(const PlacementInput& input) {
@@ -141,6 +146,9 @@ Placement decide_placement(const PlacementInput& input) {
   if (input.holder.has_quorum) {
     fields.accepts_drained_standby = accepts_drained_standby(input.holder) && input.gateway_count > 1;
     fields = is_vacant ? fill_vacancy(input, fields) : review_standby(input, fields);
+    // It stays until the handover, or the standby would drain again.
+    fields.needs_successor = input.holder.is_draining && !input.is_slow && input.gateway_count > 1 &&
+                             (fields.standby_id == GatewayId{} || input.record.needs_successor());
   }
   if (!input.peer) return placement;
   const PlacementPeer& peer = *input.peer;

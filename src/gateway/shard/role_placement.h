@@ -78,6 +78,10 @@ struct PlacementInput {
   bool has_lease = true;
   // Its path is degraded only by routers that may still follow in time.
   bool awaits_late_routers = false;
+  // It drains only because of its own stalls.
+  bool is_slow = false;
+  // Its shards would add to those that the others still hold for a returning gateway.
+  bool awaits_returns = false;
   std::optional<PlacementPeer> peer;
   // Since the standby's latest Grant, and whether some or most of the holder's trunks have worked meanwhile.
   Duration standby_silence{};
@@ -102,6 +106,7 @@ struct StandbyFields {
   ledger::StandbyFitness standby_fitness{};
   GatewayId failed_standby_id{};
   bool accepts_drained_standby = false;
+  bool needs_successor = false;
 
   friend bool operator==(const StandbyFields&, const StandbyFields&) = default;
 };

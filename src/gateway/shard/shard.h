@@ -73,6 +73,12 @@ class Shard {
   [[nodiscard]] std::string_view get_role_name() const;
   [[nodiscard]] bool is_serving() const { return has_role<HolderRole>(); }
   [[nodiscard]] bool is_named_standby() const { return state_.is_named_standby(); }
+  [[nodiscard]] const ledger::ShardRecord& get_record() const { return state_.record.get_record(); }
+  // Returns whether the ranking prefers a gateway that is neither the holder nor this one.
+  [[nodiscard]] bool is_displaced() const {
+    return context_.directory.get_rank(state_.id, state_.record.get_holder_id()) > 0 &&
+           context_.directory.get_rank(state_.id, state_.get_self_id()) > 0;
+  }
   [[nodiscard]] bool may_offer() const { return is_named_standby() || state_.offer_time != no_deadline; }
   // Returns whether the fence has the shard's current state or a replica of it.
   [[nodiscard]] bool has_current_fence() const;

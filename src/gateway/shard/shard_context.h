@@ -44,6 +44,8 @@ struct ShardContext {
   bool is_draining = false;
   // It drains only because of its own stalls.
   bool is_slow = false;
+  // See PlacementInput.
+  bool awaits_returns = false;
   TimePoint drain_start_time = distant_past;
   // The thread carries no more packets, renews no lease, and saves its accounts before it ends.
   bool is_stopping = false;
