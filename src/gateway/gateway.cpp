@@ -56,7 +56,10 @@ class Gateway::Impl {
     context_.forwarder.handle_core_packets(packets, next_bytes);
   }
 
-  void count_core_drops(const CoreDrops& drops) { context_.forwarder.count_core_drops(drops); }
+  // A stopping gateway's accounts must stop changing. These packets are within its outage.
+  void count_core_drops(const CoreDrops& drops) {
+    if (!context_.is_stopping) context_.forwarder.count_core_drops(drops);
+  }
 
   void set_core_lag(Duration lag) { context_.core_lag = lag; }
 
@@ -139,8 +142,9 @@ class Gateway::Impl {
 
   [[nodiscard]] bool is_finished() const {
     if (context_.now >= shutdown_deadline_) return true;
+    const bool has_read_core_port = context_.core_lag == 0s || context_.core_watermark >= stop_time_;
     return context_.is_stopping && (context_.now >= context_.final_wait_start_time + final_shutdown_duration ||
-                                    (context_.core_lag == 0s && is_every_shard(&Shard::is_saved)));
+                                    (has_read_core_port && is_every_shard(&Shard::is_saved)));
   }
 
   std::optional<GatewayRoutes> take_route_change() {
@@ -245,7 +249,7 @@ class Gateway::Impl {
 
   void stop_serving() {
     context_.is_stopping = true;
-    context_.final_wait_start_time = context_.now;
+    context_.final_wait_start_time = stop_time_ = context_.now;
     for (const auto& [shard_id, shard] : shards_) context_.forwarder.close_shard(shard_id);
   }
 
@@ -377,6 +381,7 @@ class Gateway::Impl {
   bool has_route_change_ = false;
   Duration shutdown_timeout_{};
   TimePoint shutdown_deadline_ = no_deadline;
+  TimePoint stop_time_ = no_deadline;
   bool has_logged_shutdown_delay_ = false;
 };
 

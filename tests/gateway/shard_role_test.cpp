@@ -320,7 +320,7 @@ TEST_F(ShardRoleTest, ShutdownWaitsUntilTheCorePortIsEmpty) {
   first.gateway->set_core_lag(1s);
   measure_until_serving(second);
   // The forwarding lasts for 1.5 s of these.
-  group.run_for(2s);
+  group.run_for(1900ms);
   EXPECT_FALSE(first.gateway->is_finished());
   first.gateway->set_core_lag(0s);
   EXPECT_TRUE(first.gateway->is_finished());

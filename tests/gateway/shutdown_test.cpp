@@ -61,8 +61,11 @@ TEST_F(GatewayShutdownTest, FullCorePortDelaysTheExitByLessThanASecond) {
   second.is_paused = true;
   first.gateway->set_core_lag(1s);
   stop_holder(first);
-  EXPECT_THAT(send_packets_until([&] { return first.gateway->is_finished(); }),
-              testing::AllOf(testing::Gt(500ms), testing::Lt(1s)));
+  const auto is_finished = [&] {
+    first.gateway->count_core_drops({.bundle_id = BundleId{1}, .overflow_count = 1});
+    return first.gateway->is_finished();
+  };
+  EXPECT_THAT(send_packets_until(is_finished), testing::AllOf(testing::Ge(500ms), testing::Lt(600ms)));
 }
 
 TEST_F(GatewayShutdownTest, StoppedHolderIsReplacedBeforeItsExit) {

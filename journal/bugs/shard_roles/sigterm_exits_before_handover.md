@@ -13,4 +13,5 @@ ledger's distance from the standby's. The timeout restarts while a handover is d
 **Cost.** A shard also returns to its preferred gateway while a commit takes up to 1 s, and stalls for that time. With a slower ledger a stopping gateway serves until a
 second signal, or until systemd ends it.
 
-**Tests.** `GatewayShutdownTest.HandoverStartsAfterASlowTestCommit`, `TimeoutRestartsWhileAHandoverIsDue` and `HolderThatReachesItsTimeoutSavesItsAccounts`.
+**Tests.** `GatewayShutdownTest.HandoverStartsAfterASlowTestCommit`, `TimeoutRestartsWhileAHandoverIsDue` and `HolderThatReachesItsTimeoutSavesItsAccounts`;
+`tests/faults/shard_roles/sigterm_between_zones_exits_before_handover.py`, whose restarts now take 2.8 to 5.2 s.

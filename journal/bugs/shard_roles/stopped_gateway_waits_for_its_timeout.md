@@ -10,7 +10,8 @@ drops, changed the accounts for ever. The process also went on renewing its leas
 
 **Fix.**
 
-- A thread that has stopped serving requests no lease, answers no gateway, takes no shard and changes no voter. It waits 750 ms for its accounts.
+- A thread that has stopped serving requests no lease, answers no gateway, takes no shard and changes no voter. It waits 750 ms for its accounts, which
+  the kernel's drops no longer change, and 500 ms for a full core port.
 - That wait restarts in two cases, because counts come before time: the ledger has taken a further chunk for the first time, or the host reaches
   none of the group's servers, so that its next process could not serve either.
 - A stopping forwarder does not wait for a silent holder that it cannot replace.
@@ -21,5 +22,5 @@ drops, changed the accounts for ever. The process also went on renewing its leas
 **Cost.** A server that stops while every shard lacks a holder for over 1 s leaves its bundles as orphans.
 
 **Tests.** `GatewayShutdownTest`; `MaintenanceTest.Shutdown*` and `ServersThatShutDownTogetherDoNotWaitForEachOther`;
-`tests/faults/shard_roles/staggered_stop_prolongs_upgrade.py`. Two tests expected the old wait, and changed: `ShutdownWaitsUntilTheCorePortIsEmpty` looks
-within the 750 ms, and `StoppingGatewayDoesNotHandOverIncompleteCounters` expects a takeover from the ledger where the stopped gateway kept the shard.
+`tests/faults/shard_roles/staggered_stop_prolongs_upgrade.py` and `overloaded_gateway_stops_serving_before_exit.py`. Two tests expected the old wait, and changed: `ShutdownWaitsUntilTheCorePortIsEmpty` looks
+within the 500 ms, and `StoppingGatewayDoesNotHandOverIncompleteCounters` expects a takeover from the ledger where the stopped gateway kept the shard.
