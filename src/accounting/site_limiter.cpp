@@ -21,6 +21,12 @@ SiteLimiter::SiteLimiter(const Account& account, Generation generation) {
     has_failed_owner |= term != terms.rbegin() && !term->owner.is_final;
     has_missing_report |= term != terms.rbegin() && !term->owner.report;
   }
+  // The site has not reported since the folded terms of its session, so one of those may have failed.
+  const auto section = std::ranges::find(account.get_sections(), generation, &AccountSection::key);
+  if (section != account.get_sections().end() &&
+      std::ranges::count(section->term_base.summary.sessions, session.id, &SessionSummary::id) > 0) {
+    has_failed_owner |= std::ranges::none_of(terms, [](const TermRow& term) { return term.owner.report.has_value(); });
+  }
   for (const TermRow& term : has_failed_holder&& has_missing_report ? terms : terms.first(0)) {
     if (term.session_id == session.id) terms_.push_back({term.key, term.session_id, {}, {.report = term.owner.report}});
   }

@@ -13,6 +13,8 @@ constexpr size_t max_source_count = 16;
 constexpr size_t max_accounts_per_heartbeat = 1024;
 // Applies while a shard has no holder.
 constexpr Duration max_count_age = std::chrono::hours(1);
+// The clock rates differ by less than 4%.
+constexpr int clock_drift_divisor = 25;
 
 }  // namespace
 
@@ -68,7 +70,43 @@ void ShardWitness::handle_heartbeat(StreamId stream_id, SecureStream& stream, co
   }
 }
 
+// A heartbeat may have waited in the network, or during a pause of this server.
+TimePoint ShardWitness::estimate_send_time(const witness::Heartbeat& heartbeat, TimePoint now) {
+  const Duration offset = now.time_since_epoch() - Duration(heartbeat.send_time);
+  const auto [entry, is_new] = sender_clocks_.try_emplace(heartbeat.sender, SenderClock{offset, now});
+  SenderClock& clock = entry->second;
+  clock = {std::min(offset, clock.offset + (now - clock.receive_time) / clock_drift_divisor), now};
+  if (is_new) {
+    std::erase_if(sender_clocks_,
+                  [&](const auto& other) { return now - other.second.receive_time > witness::count_retention_time; });
+  }
+  return now - offset + clock.offset;
+}
+
+void ShardWitness::record_accounted_time(Shard& shard, uint64_t unix_ms, const witness::Heartbeat& heartbeat,
+                                         TimePoint send_time) {
+  if (unix_ms == 0) return;
+  const uint64_t send_unix_ms = heartbeat.send_unix_ms.value;
+  const TimePoint time =
+      send_unix_ms != 0 ? send_time - static_cast<int64_t>(send_unix_ms - unix_ms) * 1ms : distant_past;
+  if (send_unix_ms != 0 ? time < shard.accounted_time : unix_ms < shard.accounted_unix_ms) return;
+  shard.accounted_unix_ms = unix_ms;
+  shard.accounted_time = time;
+}
+
+// Wall clocks that agree within the error of the conversion are more exact than it.
+uint64_t ShardWitness::convert_accounted_time(const Shard& shard, const witness::Heartbeat& heartbeat,
+                                              TimePoint send_time) {
+  if (heartbeat.send_unix_ms.value == 0 || shard.accounted_time == distant_past) return shard.accounted_unix_ms;
+  const Duration age = send_time - shard.accounted_time;
+  const Duration drift = std::chrono::abs(age) / clock_drift_divisor;
+  const Duration wall_age = static_cast<int64_t>(heartbeat.send_unix_ms.value - shard.accounted_unix_ms) * 1ms;
+  if (std::chrono::abs(wall_age - age) <= drift + timing::heartbeat_interval) return shard.accounted_unix_ms;
+  return heartbeat.send_unix_ms.value - (age + drift) / 1ms;
+}
+
 witness::Answer ShardWitness::grant_leases(const witness::Heartbeat& heartbeat, TimePoint now) {
+  const TimePoint send_time = estimate_send_time(heartbeat, now);
   std::vector<ShardId> refused_ids;
   for (const witness::HeldShard& held : heartbeat.shards) {
     Shard& shard = shards_[held.shard_id];
@@ -76,7 +114,7 @@ witness::Answer ShardWitness::grant_leases(const witness::Heartbeat& heartbeat, 
       if (shard.tenure != Incarnation{}) refused_ids.push_back(held.shard_id);
       continue;
     }
-    shard.accounted_unix_ms = std::max(shard.accounted_unix_ms, held.accounted_unix_ms);
+    record_accounted_time(shard, held.accounted_unix_ms, heartbeat, send_time);
     shard.grant_time = now;
   }
   witness::Answer answer{heartbeat.send_time};
@@ -86,7 +124,7 @@ witness::Answer ShardWitness::grant_leases(const witness::Heartbeat& heartbeat, 
     const bool is_silent = shard.grant_time <= now - timing::silence_timeout;
     if (shard.grant_time != now && !is_silent && std::ranges::count(refused_ids, shard_id) == 0) continue;
     answer.votes.push_back({shard_id, shard.tenure, get_age(shard.grant_time), get_age(shard.earlier_grant_time),
-                            shard.accounted_unix_ms});
+                            convert_accounted_time(shard, heartbeat, send_time)});
   }
   answer.needs_tenure_notice = !refused_ids.empty();
   return answer;

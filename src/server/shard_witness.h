@@ -46,11 +46,24 @@ class ShardWitness {
     // Both are upper bounds.
     TimePoint grant_time = no_deadline;
     TimePoint earlier_grant_time;
+    // One time, on its holder's wall clock and on this server's clock. The second may be unknown.
     uint64_t accounted_unix_ms = 0;
+    TimePoint accounted_time = distant_past;
     StreamId holder_stream_id{};
     std::map<Incarnation, KeptCounts> counts_by_source;
   };
 
+  // Of a gateway thread's latest heartbeat, with the delay of its fastest recent one.
+  struct SenderClock {
+    Duration offset{};
+    TimePoint receive_time;
+  };
+
+  // Both take `send_time` on this server's clock.
+  static void record_accounted_time(Shard& shard, uint64_t unix_ms, const witness::Heartbeat& heartbeat,
+                                    TimePoint send_time);
+  static uint64_t convert_accounted_time(const Shard& shard, const witness::Heartbeat& heartbeat, TimePoint send_time);
+  TimePoint estimate_send_time(const witness::Heartbeat& heartbeat, TimePoint now);
   static void apply_tenure(Shard& shard, Incarnation tenure, Revision revision, TimePoint now);
   void apply_notice(const witness::TenureNotice& notice, uint64_t cluster_id, TimePoint now);
   void handle_heartbeat(StreamId stream_id, SecureStream& stream, const witness::Heartbeat& heartbeat, TimePoint now);
@@ -60,6 +73,7 @@ class ShardWitness {
                             SecureStream& stream);
 
   std::map<ShardId, Shard> shards_;
+  std::map<Incarnation, SenderClock> sender_clocks_;
   TimePoint heartbeat_time_ = distant_past;
   TimePoint usable_gateway_time_ = distant_past;
 };

@@ -30,7 +30,9 @@ struct Heartbeat {
   // They tell which shards the sender could hold.
   uint32_t thread_index = 0;
   uint32_t thread_count = 1;
-  STACKBOND_FIELDS(send_time, sender, shards, is_unusable, thread_index, thread_count);
+  // `send_time` on the sender's wall clock, or 0. The hosts' wall clocks may differ.
+  AppendedField<uint64_t> send_unix_ms;
+  STACKBOND_FIELDS(send_time, sender, shards, is_unusable, thread_index, thread_count, send_unix_ms);
 };
 
 // The two ages are in microseconds.
@@ -41,7 +43,7 @@ struct Vote {
   // Of its latest grant to that tenure, and to any earlier one.
   uint64_t grant_age = 0;
   uint64_t earlier_grant_age = 0;
-  // The latest that any holder has reported.
+  // The latest that any holder has reported, on the wall clock of the gateway that gets this vote.
   uint64_t accounted_unix_ms = 0;
   STACKBOND_FIELDS(shard_id, tenure, grant_age, earlier_grant_age, accounted_unix_ms);
 };

@@ -299,6 +299,18 @@ TEST(SiteLimiterTest, SiteExplainsNoMorePacketsThanItWasSent) {
   EXPECT_EQ(limiter.limit_totals({huge_count, huge_count, huge_count}), SiteTotals());
 }
 
+// The first owner is cut off, and the next ones' terms end before a report.
+TEST(SiteLimiterTest, SiteTotalsBillAFailedTermThatWasFolded) {
+  Account account = make_account({make_term(1, {}, {.sent_bytes = 1000, .report = SiteReport()})});
+  for (uint32_t epoch = 2; epoch <= 30; ++epoch) {
+    account.merge_term(first_generation, make_term(epoch, {.is_final = true}, {.is_final = true}));
+    account.limit_rows(first_generation, {});
+  }
+  EXPECT_EQ(SiteLimiter(account, first_generation).limit_totals({.delivered_bytes = 5000}).delivered_bytes, 5000);
+  account.merge_term(first_generation, make_term(30, {}, {.report = SiteReport()}));
+  EXPECT_EQ(SiteLimiter(account, first_generation).limit_totals({.delivered_bytes = 5000}).delivered_bytes, 0);
+}
+
 TEST(SiteLimiterTest, ReportAfterATakeoverIsBounded) {
   SiteLimiter limiter(make_account({make_term(1, {.handed_count = 1}), make_term(2, {.follows_takeover = true})}),
                       first_generation);

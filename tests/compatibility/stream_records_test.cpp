@@ -119,10 +119,11 @@ TEST(StreamFormat, KeepsTheRecordsOfATrunk) {
 TEST(StreamFormat, KeepsTheRecordsOfAWitness) {
   using witness::Records;
   const witness::HeldShard shard{.shard_id = stored_shard, .tenure = Incarnation{2}, .accounted_unix_ms = 3};
-  expect_stored_record<Records>(
+  expect_grown_record<Records>(
       "witness.heartbeat",
       witness::Heartbeat{
-          .send_time = 1, .sender = stored_incarnation, .shards = {shard}, .thread_index = 4, .thread_count = 5});
+          .send_time = 1, .sender = stored_incarnation, .shards = {shard}, .thread_index = 4, .thread_count = 5},
+      sizeof(uint64_t));
   const witness::Vote vote{.shard_id = stored_shard,
                            .tenure = stored_incarnation,
                            .grant_age = 2,

@@ -13,6 +13,9 @@ GatewayGroup::Node::Node(GatewayGroup& group, GatewayOptions node_options)
     : options(std::move(node_options)), group_(group) {
   core_port.router_count = group.router_count;
   if (options.gateway_id == GatewayId{}) return;
+  options.convert_to_unix_ms = [offset = group.wall_clock_offset](TimePoint time) {
+    return (time.time_since_epoch() + offset) / 1ms;
+  };
   gateway.emplace(options, *this, *this, core_port, group.random_, [this](const GatewayQuery& query) {
     GatewayOptions next_options = options;
     next_options.thread_index = (options.thread_index + 1) % options.thread_count;

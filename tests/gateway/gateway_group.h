@@ -91,6 +91,7 @@ class GatewayGroup {
   std::optional<PoolBlock> unrouted_block;
   // Of the gateways that start later.
   uint32_t router_count = 1;
+  Duration wall_clock_offset{};
   TimePoint now{1s};
 
  private:

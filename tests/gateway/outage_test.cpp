@@ -183,5 +183,30 @@ TEST_F(OutageTest, CrashIsListedUntilTheLastRouterUsesTheStandby) {
   expect_outage(start_time, 220ms, 220ms + witness::heartbeat_interval);
 }
 
+// The parameter is the error of the holder's wall clock in seconds. Its successor has no replica.
+using WrongClockTest = testing::TestWithParam<int>;
+
+TEST_P(WrongClockTest, OutageStartsAtTheFailureOnTheSuccessorsClock) {
+  GatewayGroup group;
+  group.now = TimePoint(1000s);
+  group.start_witness(1);
+  group.add_pool("100.64.0.0/12", 1);
+  group.wall_clock_offset = GetParam() * 1s;
+  GatewayGroup::Node& holder = group.start_gateway(1);
+  group.wall_clock_offset = {};
+  GatewayGroup::Node& standby = group.start_gateway(2);
+  group.run_for(3s);
+  holder.is_paused = standby.is_paused = true;
+  const int64_t failure_ms = group.now.time_since_epoch() / 1ms;
+  group.start_gateway(3);
+  group.run_for(5s);
+  ASSERT_EQ(group.read_shard().holder_id(), 3);
+  ASSERT_EQ(group.read_shard().outages_size(), 1);
+  EXPECT_THAT(failure_ms - group.read_shard().outages(0).start_unix_ms(),
+              testing::AllOf(testing::Ge(0), testing::Lt(800)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, WrongClockTest, testing::Values(-30, 0, 600));
+
 }  // namespace
 }  // namespace stackbond

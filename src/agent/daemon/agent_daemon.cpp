@@ -156,8 +156,7 @@ class AgentDaemon final : private AgentListener, private SiteHost {
   bool read_site_packets(size_t max_count) {
     const TimePoint now = read_monotonic_clock();
     return site_interface_.get_device().read_packets(max_count, [&](ByteView packet) {
-      // A larger packet means that someone has raised the MTU of the device.
-      if (packet.empty() || packet.size() > max_packet_size) return;
+      if (packet.empty()) return;
       if (is_stopping_) {
         ++shutdown_drop_count_;
       } else {

@@ -120,6 +120,7 @@ Bytes WitnessLinks::make_heartbeat(const Link& link) const {
                                .is_unusable = !context_.can_serve() || !can_have_lease,
                                .thread_index = context_.options.thread_index,
                                .thread_count = context_.options.thread_count};
+  heartbeat.send_unix_ms = {static_cast<uint64_t>(context_.options.convert_to_unix_ms(context_.now))};
   // The server may still read the heartbeat. A grant that this thread cannot read would only prevent a takeover.
   if (link.is_answer_unreadable) return witness::Records::encode_message(heartbeat);
   for (const auto& [shard_id, entry] : held_shards_) {
