@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""COUNT-1: every packet that the agent has read is delivered, lost, dropped from a queue or pending.
+"""Every packet that the agent has read is delivered, lost, dropped from a queue or pending.
 
 The router's administrator sets the MTU of the agent's device to 9,000, and the site sends 200 packets of 2,000 bytes.
 --control leaves the MTU at 1,500, so the kernel fragments them.
@@ -8,7 +8,7 @@ The router's administrator sets the MTU of the agent's device to 9,000, and the 
 import json
 import time
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.server_group import Group, Stream, finish_streams
 from fixture.system import run_command
 
@@ -37,4 +37,4 @@ def check_promise():
     return count == read_count, format_result(f"{read_count} counted packets, which the agent has read", count)
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -7,7 +7,7 @@ with more shards is then added. --control leaves out the pauses.
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.small_group import SHARD_COUNT, SmallDeployment
 from fixture.system import log_message, measure_time_until
 from fixture.gateway_checks import has_drained_itself, log_status, pause_repeatedly
@@ -36,4 +36,4 @@ def check_promise() -> tuple[bool, str]:
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)
