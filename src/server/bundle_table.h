@@ -24,6 +24,8 @@ class BundleTable {
   void set_trunk_routes(const TrunkRoutes& routes) { trunks_.set_routes(routes); }
   // Call it when the routes change. An idle channel would notice a failed ingress server only at its next keepalive.
   void schedule_ingress_check(TimePoint now);
+  // See NetworkCongestion.
+  void set_congested_round_trip(Duration round_trip) { trunks_.set_congested_round_trip(round_trip); }
   void set_outage_policy(std::optional<OutagePolicy> policy, TimePoint now);
   void set_profiles(const std::shared_ptr<const ProfileTable>& profiles);
   void start_speed_step(BundleId bundle_id, const SpeedStep& step, TimePoint now);

@@ -127,6 +127,7 @@ class ControlPlane::Impl {
                   health_.get_usable_shards().size() >= directory_.get_shard_addresses().size());
     TimePoint deadline = membership_.poll(health_.is_healthy(now) ? arbiter_.get_permit() : RegistrationPermit::none);
     if (has_directory_change) handle_directory_change();
+    update_congestion();
     deadline = std::min({deadline, failure_detector_.poll(), ownership_.poll(), queries_.get_acceptor().poll(now)});
     const DrainController::Load load{ownership_.get_bundle_count(), health_.get_channel_count(),
                                      health_.get_ingress_datagram_count(), health_.get_reachable_shards().size()};
@@ -189,6 +190,15 @@ class ControlPlane::Impl {
     for (uint16_t index = 0; index < options_.worker_count; ++index) post_command_(index, UpdateRoutes{table});
   }
 
+  [[nodiscard]] bool is_congested() const { return congestion_.get_congestion().level > 0; }
+
+  void update_congestion() {
+    if (!congestion_.update_congestion(active_peer_count_, context_.now)) return;
+    const NetworkCongestion& congestion = congestion_.get_congestion();
+    router_.set_congestion(congestion);
+    for (uint16_t index = 0; index < options_.worker_count; ++index) post_command_(index, congestion);
+  }
+
   // Without the ledger, this server does not learn which gateway has taken a shard over.
   void update_searched_shards() {
     std::set<ShardId> shard_ids;
@@ -203,6 +213,8 @@ class ControlPlane::Impl {
   }
 
   void handle_directory_change() {
+    const std::vector<ServerId> active_ids = directory_.get_active_ids();
+    active_peer_count_ = active_ids.size() - std::ranges::count(active_ids, context_.self_id);
     post_routes();
     cache_.handle_directory_change();
     coordinator_.handle_directory_change();
@@ -257,7 +269,7 @@ class ControlPlane::Impl {
     response.set_incarnation(to_underlying(membership_.get_incarnation()));
     response.set_is_unavailable(drain_.is_draining() || demotion_.is_demoted());
     response.set_has_ingress_traffic(context_.now - health_.get_last_ingress_time() < timing::stall_timeout);
-    response.set_is_overloaded(health_.is_overloaded(context_.now));
+    response.set_is_overloaded(health_.is_overloaded(context_.now) || is_congested());
     health_.fill_heartbeat(response);
     // Peers give up bundles on this report, so only a server that could own them makes it.
     if (!can_own_bundles()) return;
@@ -268,6 +280,7 @@ class ControlPlane::Impl {
 
   void handle_heartbeat_response(ServerId sender, const control::HeartbeatResponse& response) {
     failure_detector_.handle_heartbeat_response(sender, response);
+    congestion_.add_round_trip(sender, context_.now - TimePoint(Duration(response.request_send_time())));
     trunks_.handle_peer_heartbeat(response);
     demotion_.handle_peer_heartbeat(sender, response);
     health_.handle_peer_heartbeat(sender, response, context_.now);
@@ -336,7 +349,7 @@ class ControlPlane::Impl {
     health_.handle_worker_status(worker_index, std::move(status), context_.now);
     ownership_.set_reachable_shards(health_.get_usable_shards());
     update_searched_shards();
-    trunks_.handle_status(health_);
+    trunks_.handle_status(health_, is_congested());
     demotion_.handle_measured_loss(health_.has_tunnel_loss());
     drain_.observe_thread_load(health_.get_worst_load(context_.now), demotion_.has_available_peers());
   }
@@ -431,6 +444,8 @@ class ControlPlane::Impl {
   Demotion demotion_;
   BundleMover mover_;
   LedgerIsolation ledger_isolation_;
+  CongestionMonitor congestion_;
+  size_t active_peer_count_ = 0;
   QueryService queries_;
   std::set<ShardId> searched_shard_ids_;
   TokenBucket log_budget_{100ms, 50};

@@ -336,8 +336,8 @@ void OwnedBundle::poll_fair_share(TimePoint now) {
   const uint32_t share =
       select_lower_rate(environment_.overload.get_share().up_packet_rate, trunk_.get_up_packet_rate());
   if (upstream_throttle_.update_limit(share, sent_count_, now)) announce_policies(now);
-  const bool is_late =
-      environment_.overload.is_limiting() || environment_.lateness.is_late(now) || lateness_.is_late(now);
+  const bool is_late = environment_.overload.is_limiting() || environment_.transport.is_congested() ||
+                       environment_.lateness.is_late(now) || lateness_.is_late(now);
   const uint32_t kbps = upstream_throttle_.get_kbps();
   const bool has_share = kbps != 0 && kbps == select_lower_rate(rate_plan_.up_kbps, kbps);
   const OwnerLoad load{is_late, has_share ? upstream_throttle_.get_packet_rate() : 0};

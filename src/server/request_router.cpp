@@ -172,6 +172,12 @@ void RequestRouter::forward_request(ServerId destination, const SiteRequest& req
     ++context_.drops[DropReason::hop_limit];
     return;
   }
+  // The site repeats its request, and the ingress server refuses a join that stays without an answer.
+  if (request.message.hop_count() == 0 && destination != context_.self_id &&
+      !congestion_.draw_admission(context_.random)) {
+    ++context_.drops[DropReason::overload];
+    return;
+  }
   control::SiteRequest& message = *messenger_.add_message(destination).mutable_site_request() = request.message;
   message.set_hop_count(message.hop_count() + 1);
   message.set_is_fallback(message.is_fallback() || is_fallback);

@@ -24,6 +24,7 @@ class RequestRouter {
         ownership_(ownership),
         coordinator_(coordinator) {}
 
+  void set_congestion(const NetworkCongestion& congestion) { congestion_ = congestion; }
   void route_request(const SiteRequest& request);
   void handle_peer_request(ServerId sender, const control::SiteRequest& message);
   void handle_acknowledgement(ServerId sender);
@@ -55,6 +56,7 @@ class RequestRouter {
   Handshaker& handshaker_;
   Ownership& ownership_;
   Coordinator& coordinator_;
+  NetworkCongestion congestion_;
   std::map<ServerId, TimePoint> unacknowledged_since_;
   // The oldest request that each coordinator has not acknowledged. The site's repeat may enter elsewhere.
   std::map<ServerId, SiteRequest> unacknowledged_requests_;

@@ -21,6 +21,7 @@ SiteTransport::SiteTransport(const ServerOptions& options, uint16_t worker_index
     : options_(options),
       site_sender_(site_sender),
       tunnel_sender_(tunnel_sender),
+      random_(random),
       counters_(counters),
       envelope_(options.group_key, {options.server_id, worker_index}, random),
       max_payload_size_(get_udp_payload_size(options.tunnel_address.address, options.fabric_mtu) -
@@ -55,8 +56,10 @@ bool SiteTransport::is_published(const SocketAddress& address) const {
 }
 
 ChannelPath SiteTransport::select_path(ServerId ingress_id, const DatagramPath& path, bool requests_relay) const {
-  const bool is_direct = ingress_id == options_.server_id ||
-                         (options_.is_direct_return_enabled && !requests_relay && is_published(path.local));
+  // A site also asks for the relay when congestion has delayed its datagrams, and a direct one ends that.
+  const bool is_direct =
+      ingress_id == options_.server_id ||
+      (options_.is_direct_return_enabled && is_published(path.local) && !(requests_relay && draw_admission()));
   return {ingress_id, path, !is_direct};
 }
 
@@ -165,9 +168,10 @@ void SiteTransport::handle_size_report(Tunnel& tunnel, const TunnelSizeReport& r
 }
 
 void SiteTransport::handle_probe(Tunnel& tunnel, ByteView payload, TimePoint now) {
-  const auto probe = decode_from_bytes<TunnelProbe>(payload);
+  auto probe = decode_from_bytes<TunnelProbe>(payload);
   if (!probe) return;
   if (probe->is_answer) return loss_monitor_.handle_answer(tunnel.destination.server_id, *probe);
+  if (is_congested()) probe->requests_measurement = false;
   send_probe(tunnel, loss_monitor_.answer_probe(tunnel.destination.server_id, *probe, now));
 }
 

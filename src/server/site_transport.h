@@ -32,6 +32,9 @@ class SiteTransport {
                 DatagramSender& tunnel_sender, RandomSource& random, Counters<WorkerCounter>& counters);
 
   void set_routes(const RoutingTable& table);
+  void set_congestion(const NetworkCongestion& congestion) { congestion_ = congestion; }
+  [[nodiscard]] bool is_congested() const { return congestion_.level > 0; }
+  [[nodiscard]] bool draw_admission() const { return congestion_.draw_admission(random_); }
   [[nodiscard]] bool is_active_peer(ServerId server_id) const;
   [[nodiscard]] bool is_published(const SocketAddress& address) const;
   // Chooses between direct and relayed return for a channel whose datagram arrived as described.
@@ -91,7 +94,9 @@ class SiteTransport {
   const ServerOptions& options_;
   DatagramSender& site_sender_;
   DatagramSender& tunnel_sender_;
+  RandomSource& random_;
   Counters<WorkerCounter>& counters_;
+  NetworkCongestion congestion_;
   PeerEnvelope envelope_;
   size_t max_payload_size_;
   absl::flat_hash_map<ServerId, Peer> peers_;

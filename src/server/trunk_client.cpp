@@ -263,7 +263,7 @@ void TrunkSet::update_connections(TimePoint now) {
     TrunkConnection& connection = (entry++)->second;
     connection.set_auxiliary(!is_full_mesh_ && !monitored_addresses_.contains(address));
     const bool is_used = addresses.contains(address) || attached_addresses.contains(address);
-    if (!is_used || !connection.handle_tick(now)) close_connection(connection);
+    if (!is_used || !connection.handle_tick(congested_round_trip_, now)) close_connection(connection);
   }
   for (const SocketAddress& address : addresses) {
     connections_.try_emplace(address, address, group_key_, transport_, random_, now);

@@ -134,6 +134,8 @@ class TrunkSet {
   [[nodiscard]] uint32_t get_lowest_up_packet_rate() const;
   // The next poll() tells the gateways.
   void set_load(const WorkerLoad& load) { load_ = load; }
+  // The timeouts follow it. It is 0 unless the private network is congested.
+  void set_congested_round_trip(Duration round_trip) { congested_round_trip_ = round_trip; }
   // Sends heartbeats and the records that are due.
   TimePoint poll(TimePoint now);
 
@@ -165,6 +167,7 @@ class TrunkSet {
   WriteCoalescer<StreamId> pending_connections_{{.write_interval = 1ms, .max_delay = 2500us}};
   TimePoint next_tick_time_ = distant_past;
   WorkerLoad load_;
+  Duration congested_round_trip_{};
   // A client can attach before the next tick.
   bool has_attachable_client_ = false;
   bool has_client_awaiting_lease_ = false;

@@ -4,6 +4,8 @@ namespace stackbond {
 namespace {
 
 constexpr int connect_timeout_tick_count = 2 * TrunkConnection::unreachable_tick_count;
+// A connection takes five round trips, and a retransmission three. A new one costs 20 KB, and ends the terms.
+constexpr int round_trips_per_timeout = 8;
 // The address quarantine relies on this bound by the clock.
 constexpr Duration max_silence = 10s;
 // Less credit than this waits for other records, or for the next heartbeat.
@@ -65,11 +67,12 @@ bool TrunkConnection::handle_data(ByteView data, TimePoint now, const std::funct
   return true;
 }
 
-bool TrunkConnection::handle_tick(TimePoint now) {
-  if (++silent_tick_count_ > (is_established_ ? disconnect_tick_count : connect_timeout_tick_count) ||
-      now - last_receive_time_ > max_silence) {
-    return false;
-  }
+bool TrunkConnection::handle_tick(Duration congested_round_trip, TimePoint now) {
+  round_trip_tick_count_ = std::max(static_cast<int>(congested_round_trip / trunk::heartbeat_interval),
+                                    silent_tick_count_ > 0 ? round_trip_tick_count_ : 0);
+  const int max_tick_count = (is_established_ ? disconnect_tick_count : connect_timeout_tick_count) +
+                             round_trips_per_timeout * round_trip_tick_count_;
+  if (++silent_tick_count_ > max_tick_count || now - last_receive_time_ > max_silence) return false;
   if (!is_established_) return true;
   if (credited_bytes_ != handled_bytes_) stream_.send_message(trunk::OwnerRecords::encode_message(take_credit()));
   if (unanswered_tick_count_++ == 0) stream_.send_message({});

@@ -33,7 +33,7 @@ class TrunkConnection {
   // closed.
   bool handle_data(ByteView data, TimePoint now, const std::function<bool(ByteView)>& handle_message,
                    const SecureStream::BufferAllocator& allocate_buffer);
-  bool handle_tick(TimePoint now);
+  bool handle_tick(Duration congested_round_trip, TimePoint now);
 
   // Requires that the gateway has answered a signal.
   template <typename Record>
@@ -58,11 +58,11 @@ class TrunkConnection {
   [[nodiscard]] bool is_handling_data() const { return is_handling_data_; }
   // Returns whether the gateway has left records unanswered. Further ones would be in doubt if it has failed.
   [[nodiscard]] bool is_suspected() const { return is_suspected_; }
-  [[nodiscard]] bool is_reachable() const { return silent_tick_count_ <= unreachable_tick_count; }
+  [[nodiscard]] bool is_reachable() const { return silent_tick_count_ <= get_unreachable_tick_count(); }
   // Returns whether a heartbeat or the bundles at the gateway wait for too long, although records may still trickle.
   // An overloaded gateway is as late for every other owner.
   [[nodiscard]] bool is_late() const {
-    return (is_starved_ || unanswered_tick_count_ > unreachable_tick_count) && gateway_load_.packet_rate == 0;
+    return (is_starved_ || unanswered_tick_count_ > get_unreachable_tick_count()) && gateway_load_.packet_rate == 0;
   }
   // As of the latest answer to a heartbeat.
   [[nodiscard]] bool is_unleased(ShardId shard_id) const { return unleased_shard_ids_.contains(shard_id); }
@@ -73,6 +73,8 @@ class TrunkConnection {
 
  private:
   trunk::Credit take_credit();
+  // It allows for one retransmission.
+  [[nodiscard]] int get_unreachable_tick_count() const { return unreachable_tick_count + 3 * round_trip_tick_count_; }
 
   // The worker has had idle time since the latest Credit.
   bool has_been_idle_ = false;
@@ -86,6 +88,8 @@ class TrunkConnection {
   // Since the latest answer to a heartbeat.
   int unanswered_tick_count_ = 0;
   int silent_tick_count_ = 0;
+  // The round trip of a congested network. It stays until the next answer, because TCP's backoff outlasts the queue.
+  int round_trip_tick_count_ = 0;
   size_t backlog_size_ = 0;
   trunk::LoadReport gateway_load_;
   trunk::LoadReporter load_reporter_;

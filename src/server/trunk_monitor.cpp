@@ -23,7 +23,7 @@ static_assert(peer_report_lifetime + 4 * timing::heartbeat_interval < max_stalle
 
 }  // namespace
 
-void TrunkMonitor::handle_status(const HealthMonitor& health) {
+void TrunkMonitor::handle_status(const HealthMonitor& health, bool is_congested) {
   const TimePoint now = context_.now;
   // In an overloaded group the trunks are late by turns, and only one that is down counts.
   const bool is_peer_overloaded = now - peer_overload_time_ < peer_report_lifetime;
@@ -52,7 +52,9 @@ void TrunkMonitor::handle_status(const HealthMonitor& health) {
       stalled_ids.insert(shard_id);
   }
   if (!late_column_indexes.empty()) query_monitors(late_column_indexes);
-  if (!stalled_ids.empty() && !health.is_overloaded(now) && now - last_report_time_ >= owner_report_interval)
+  // Congestion that the peers see too would follow the bundles.
+  const bool is_overloaded = health.is_overloaded(now) || (is_congested && is_peer_overloaded);
+  if (!stalled_ids.empty() && !is_overloaded && now - last_report_time_ >= owner_report_interval)
     send_reports(stalled_ids);
 }
 

@@ -24,7 +24,7 @@ class TrunkMonitor {
         send_heartbeat_(std::move(send_heartbeat)) {}
 
   // Call it with each status report of a worker.
-  void handle_status(const HealthMonitor& health);
+  void handle_status(const HealthMonitor& health, bool is_congested);
   void handle_peer_heartbeat(const control::HeartbeatResponse& response);
   // The first report of a bundle goes to one coordinator, and its repeats go to both, also through other servers.
   void send_report(BundleId bundle_id, Epoch epoch, bool is_repeat);

@@ -57,6 +57,7 @@ class Worker::Impl {
     TunnelRecord record{is_admitted ? TunnelRecordKind::forward : TunnelRecordKind::forward_unadmitted, path, datagram};
     record.add_queue_delay(queue_delay);
     if (transport_.is_active_peer(header->owner)) {
+      if (!is_admitted && !transport_.draw_admission()) return count_drop(DropReason::overload);
       ++status_.counters[WorkerCounter::datagrams_forwarded];
       transport_.send_record(header->owner, header->bundle_id, record);
     } else {
@@ -91,6 +92,11 @@ class Worker::Impl {
     bundles_.schedule_ingress_check(now);
     bundles_.set_outage_policy(command.table->outage_policy, now);
     bundles_.set_profiles(command.table->profiles);
+  }
+
+  void handle_command(const NetworkCongestion& congestion, TimePoint /*now*/) {
+    transport_.set_congestion(congestion);
+    bundles_.set_congested_round_trip(congestion.round_trip);
   }
 
   void handle_command(const InstallBundle& command, TimePoint now) { bundles_.install_bundle(command, now); }
@@ -351,7 +357,8 @@ class Worker::Impl {
   void measure_tunnel_loss(TimePoint now) {
     const uint32_t drop_count = environment_.read_tunnel_drop_count();
     const bool has_dropped = std::exchange(tunnel_drop_count_, drop_count) != drop_count;
-    transport_.get_loss_monitor().finish_round(has_dropped || status_.load.is_overloaded, now);
+    transport_.get_loss_monitor().finish_round(has_dropped || status_.load.is_overloaded || transport_.is_congested(),
+                                               now);
     status_.has_tunnel_loss = transport_.get_loss_monitor().has_loss();
     status_.arrival_loss.has_loss_from_only_peer = transport_.get_loss_monitor().has_loss_from_only_peer();
   }

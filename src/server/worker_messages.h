@@ -16,6 +16,7 @@
 #include "crypto/keys.h"
 #include "ledger/profile_table.h"
 #include "ledger/site_log.h"
+#include "server/congestion_monitor.h"
 #include "server/loss_attribution.h"
 #include "server/trunk_routes.h"
 #include "wire/management.pb.h"
@@ -127,8 +128,8 @@ struct QueryBundles {
   std::optional<SpeedStep> speed_step;
 };
 
-using WorkerCommand = std::variant<UpdateRoutes, InstallBundle, SetRatePlan, SetSiteAssignment, RemoveBundle,
-                                   MoveBundle, SendToSite, QueryBundles>;
+using WorkerCommand = std::variant<UpdateRoutes, NetworkCongestion, InstallBundle, SetRatePlan, SetSiteAssignment,
+                                   RemoveBundle, MoveBundle, SendToSite, QueryBundles>;
 
 STACKBOND_NAMED_ENUM(WorkerCounter, site_datagrams_received, datagrams_forwarded, datagrams_sent_direct,
                      datagrams_relayed, channels_refused, cookie_challenges, trunk_disconnects);
