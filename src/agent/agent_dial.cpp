@@ -38,6 +38,8 @@ constexpr Duration search_request_interval = 120ms;
 constexpr Duration request_interval = timing::heartbeat_interval;
 constexpr Duration first_port_timeout = 3 * request_interval / 2;
 constexpr Duration late_request_interval = 250ms;
+// While the owner is late, the interval doubles up to this. The channel's probes can join it meanwhile.
+constexpr Duration max_late_owner_request_interval = 2s;
 
 // A request that is sent this late leaves a geostationary channel no time to wait for the group.
 constexpr Duration urgent_request_delay = 150ms;
@@ -173,19 +175,20 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
   if (is_redundant) listener_.restore_previous_port(index);
   // The servers answer such a channel, only late, so quick repeats would add to their load and take a port each.
   const bool is_group_busy = channel.timeout_count >= min_busy_timeout_count;
-  const Duration interval = is_group_busy ? late_request_interval : get_request_interval(elapsed, has_term);
+  Duration interval = is_group_busy ? late_request_interval : get_request_interval(elapsed, has_term);
+  if (has_late_owner()) interval = std::clamp(elapsed, late_request_interval, max_late_owner_request_interval);
   const Duration silence = has_term ? now - session_->link.get_last_receive_time() : 0s;
   const bool is_searching = silence > min_search_silence && silence < max_search_silence;
   return channel.next_send_time = now + (is_searching ? std::min(interval, search_request_interval) : interval);
 }
 
-// In a stall the owner is the likely cause, and may be overloaded.
+// In a stall the owner is the likely cause, and may be overloaded. These probes would keep a late owner late.
 TimePoint Agent::Impl::poll_late_join(ChannelIndex index, TimePoint now) {
   Channel& channel = channels_[index];
   if (channel.state != JoinState::joining || !get_term()) return no_deadline;
   const bool is_outage = now - channel.join_start_time >= last_late_probe_time;
   if (is_outage && options_.channel_policies[index] != ChannelPolicy::normal) return no_deadline;
-  if (session_->link.get_stall_start_time() != no_deadline) return no_deadline;
+  if (session_->link.get_stall_start_time() != no_deadline || has_late_owner()) return no_deadline;
   if (now < channel.next_probe_time) return channel.next_probe_time;
   session_->link.request_probe(index);
   return channel.next_probe_time = now + (is_outage ? outage_probe_interval : late_probe_interval);

@@ -142,6 +142,7 @@ class Agent::Impl {
   Duration draw_retry_delay(const Refusal& refusal);
   TimePoint poll_channel(ChannelIndex index, TimePoint now);
   TimePoint poll_late_join(ChannelIndex index, TimePoint now);
+  [[nodiscard]] bool has_late_owner() const { return get_term() && session_->link.is_owner_late(); }
   [[nodiscard]] int get_confirmation_backoff_factor(TimePoint now) const;
   TimePoint poll_confirmation_ports(TimePoint now);
   TimePoint poll_confirmation(TimePoint now);

@@ -22,6 +22,7 @@ constexpr Duration long_failure_time = 500ms;
 constexpr Duration opening_probe_interval = 200ms;
 constexpr Duration opening_time = 2 * opening_probe_interval;
 constexpr Duration one_way_port_timeout = 2s;
+constexpr int late_owner_margins_per_port = 4;
 // A lossy channel has lost more than one in this many datagrams.
 constexpr uint64_t lossy_channel_divisor = 200;
 
@@ -153,14 +154,19 @@ void AgentPathManager::poll_channel(Channel& channel, TimePoint now) {
 }
 
 TimePoint AgentPathManager::get_earliest_probe_time(const Channel& channel, TimePoint now) const {
-  if (channels_.has_working_channel() && !is_searching()) return get_repeated_probe_time(channel);
+  if (channels_.has_working_channel() && !is_searching())
+    return std::max(get_repeated_probe_time(channel),
+                    channel.path.get_last_probe_time() + channel.sender.get_lateness_margin());
   return get_search_probe_time(channel, select_search_leader(channels_, now - receiver_.get_last_receive_time(), now));
 }
 
 TimePoint AgentPathManager::get_port_change_time(const Channel& channel) const {
   const bool is_urgent = is_searching() || is_cut_off(channels_);
-  const TimePoint time = channel.path.get_port_change_time(channel.sender.get_rtt(), is_urgent);
-  if (is_urgent || !channel.is_joined || time == no_deadline) return time;
+  TimePoint time = channel.path.get_port_change_time(channel.sender.get_rtt(), is_urgent);
+  if (is_urgent || time == no_deadline) return time;
+  // A new port costs a late owner more than its silence costs the site.
+  time += late_owner_margins_per_port * channel.sender.get_lateness_margin();
+  if (!channel.is_joined) return time;
   // A port that works in one direction has more likely met a burst of losses than a failed server.
   const TimePoint port_time = channel.path.get_port_time();
   const TimePoint limit = port_time + one_way_port_timeout;

@@ -66,6 +66,8 @@ class ChannelSender {
   void set_replaceable(bool is_replaceable) { is_replaceable_ = is_replaceable; }
   // See OwnerLoad::is_late.
   void set_owner_late(bool is_late) { is_owner_late_ = is_late; }
+  // Returns how much longer the timeouts are, because the owner is late.
+  [[nodiscard]] Duration get_lateness_margin() const;
   void set_sparing(bool is_sparing) { controller_.set_sparing(is_sparing); }
   // `cost` is a constant part of get_failure_cost(). It is 0 unless the channel uses TCP.
   void set_transport_cost(Duration cost) {
@@ -130,7 +132,6 @@ class ChannelSender {
   }
 
  private:
-  [[nodiscard]] Duration get_lateness_margin() const;
   static constexpr uint8_t loss_memory_count = 128;
 
   [[nodiscard]] size_t get_window(TimePoint now) const;

@@ -29,6 +29,7 @@ class Connection : protected ReassemblerListener,
   void set_rate_limit(uint32_t kilobits_per_second);
   // While only rationed channels work, the flows that are not real-time share this rate. With 0 they get nothing.
   void set_rationed_rate(uint32_t bytes_per_second);
+  [[nodiscard]] bool is_owner_late() const { return is_owner_late_; }
   void set_channel_transport(ChannelIndex index, ChannelTransport transport, TimePoint now);
   // The channel has a new TCP connection, whose handshake has shown that the path works. Ends its stall.
   void resume_channel(ChannelIndex index, TimePoint now);

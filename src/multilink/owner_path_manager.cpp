@@ -14,7 +14,8 @@ void OwnerPathManager::poll_channel(Channel& channel, TimePoint now) {
   if (!channel.sender.is_stalled()) return path.reset();
   path.start_probing(now);
   if (now < path.get_probe_time()) return;
-  path.schedule_probe(std::max(owner_probe_interval, channel.sender.get_rtt() / max_probes_per_round_trip),
+  path.schedule_probe(std::max(owner_probe_interval, channel.sender.get_rtt() / max_probes_per_round_trip) +
+                          channel.sender.get_lateness_margin(),
                       get_max_probe_interval(sender_.is_saturated()), now);
   if (now - receiver_.get_last_receive_time() > owner_silence_limit) return;
   channel.needs_probe = true;

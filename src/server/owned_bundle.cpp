@@ -3,6 +3,7 @@
 #include "base/prefetch.h"
 #include "base/timing.h"
 #include "ledger/account_record.h"
+#include "server/backlog_shedder.h"
 #include "server/bundle_description.h"
 #include "server/restriction.h"
 #include "server/unwritten_terms.h"
@@ -296,7 +297,12 @@ std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, cons
   if (channel && channel->path.remote != path.remote) {
     environment_.post_event(ChannelMoved{get_id(), header.channel, ingress_id, path.remote});
   }
-  set_channel_path(header.channel, environment_.transport.select_path(ingress_id, path, header.requests_relay), now);
+  // Late servers are the likely cause of such a request, and relaying adds to their work. A direct reply ends it.
+  const bool is_relay_declined =
+      queue_delay_ms * 1ms > BacklogShedder::max_search_delay && header.datagram_number % 4 != 0;
+  set_channel_path(header.channel,
+                   environment_.transport.select_path(ingress_id, path, header.requests_relay && !is_relay_declined),
+                   now);
   link_->open_channel(header.channel, now);
   return std::nullopt;
 }

@@ -1,6 +1,7 @@
 #include "server/worker.h"
 
 #include "base/prefetch.h"
+#include "server/backlog_shedder.h"
 #include "server/bundle_description.h"
 #include "server/bundle_table.h"
 #include "server/control_queue.h"
@@ -20,8 +21,6 @@ constexpr Duration silence_check_interval = max_site_silence / 3;
 // A channel's data for a stale term reaches the control thread at most this often.
 constexpr Duration stale_data_interval = 20ms;
 constexpr size_t stale_data_filter_size = 4096;
-// The site has repeated an older request, and would soon close the port to which its reply goes.
-constexpr Duration max_request_delay = timing::resume_limit;
 
 }  // namespace
 
@@ -49,11 +48,14 @@ class Worker::Impl {
     datagram_delay_ = std::max(datagram_delay_, queue_delay);
     const auto header = parse_header(datagram);
     if (!header) return refuse_unknown_version(path, datagram, now);
-    if (header->type != DatagramType::data && queue_delay > max_request_delay) return count_drop(DropReason::overload);
+    using Kind = BacklogShedder::Kind;
+    const bool is_handshake = header->type != DatagramType::data && header->type != DatagramType::stall_report;
+    const bool is_admitted = header->type == DatagramType::data && has_transport_room(path, *header) &&
+                             ingress_.refresh_slot(*header, path.remote.address, now);
+    const Kind kind = is_admitted ? Kind::established : is_handshake ? Kind::handshake : Kind::search;
+    if (!shedder_.try_admit_datagram(kind, queue_delay)) return count_drop(DropReason::overload);
     if (header->type == DatagramType::stall_report) return handle_stall_report(path, *header, datagram, now);
-    if (header->type != DatagramType::data) return handle_handshake_datagram(path, *header, datagram, now);
-    const bool is_admitted =
-        has_transport_room(path, *header) && ingress_.refresh_slot(*header, path.remote.address, now);
+    if (is_handshake) return handle_handshake_datagram(path, *header, datagram, now);
     TunnelRecord record{is_admitted ? TunnelRecordKind::forward : TunnelRecordKind::forward_unadmitted, path, datagram};
     record.add_queue_delay(queue_delay);
     if (transport_.is_active_peer(header->owner)) {
@@ -378,6 +380,7 @@ class Worker::Impl {
   SiteTransport transport_;
   IngressTable ingress_;
   BundleTable bundles_;
+  BacklogShedder shedder_;
   RequestLimiter request_limiter_;
   ForwardedBatch forwarded_;
   std::vector<StaleDataEntry> stale_data_filter_;

@@ -11,6 +11,7 @@ class LateWorkerTest : public testing::Test, protected WiredGroup {
   void deliver_datagram(const RecordedDatagram& datagram, const SocketAddress& source_address) override {
     if (datagram.port == Port::site) {
       ++site_datagram_count_;
+      if (datagram.index == dropped_channel_) return;
       return queue_.push_back({datagram, source_address, now_});
     }
     if (datagram.port == Port::agent && std::exchange(owner_send_time_, now_) != now_) ++owner_send_count_;
@@ -58,6 +59,8 @@ class LateWorkerTest : public testing::Test, protected WiredGroup {
   const IpAddress core_address_ = *IpAddress::parse("198.18.0.1");
   std::deque<QueuedDatagram> queue_;
   Duration queue_delay_{};
+  // The servers receive none of its datagrams.
+  std::optional<size_t> dropped_channel_;
   // Of the latest run_late(). The second counts the steps in which the owner has sent anything to the site.
   size_t site_datagram_count_ = 0;
   size_t owner_send_count_ = 0;
@@ -68,6 +71,14 @@ TEST_F(LateWorkerTest, IdleSiteSendsOnlyItsKeepalivesWhileTheDelayGrows) {
   run_late(4s, 400ms, [](int /*index*/) {});
   run_late(6s, 900ms, [](int /*index*/) {});
   EXPECT_LE(site_datagram_count_, 6s / 550ms);
+}
+
+TEST_F(LateWorkerTest, UnansweredJoinBacksOffWhileTheOwnerIsLate) {
+  run_late(2s, 80ms, [](int /*index*/) {});
+  dropped_channel_ = 1;
+  for (const bool is_available : {false, true}) agent_->set_channel_available(1, is_available, now_);
+  run_late(10s, 80ms, [](int /*index*/) {});
+  EXPECT_LT(site_datagram_count_, 10s / 100ms);
 }
 
 TEST_F(LateWorkerTest, BatchesGrowWithTheDelayExceptBesideACall) {

@@ -13,6 +13,8 @@ installations waited behind them. An agent with a pending session confirmed it t
 after 3 s. An agent's confirmations and their ports slow down to a sixth. After five `timeout` refusals, its joins repeat every 250 ms
 from their start, and take 3 ports instead of 9 in 600 ms.
 
+That ended the storm, but the sites' searches then kept the workers late for another 20 s or more. [late_workers.md](../../late_workers.md) has that part.
+
 **Rejected.** Counting the commands in the worker's admission would drop requests that the control thread can refuse explicitly. The
 ports of a first join stay as they are, because they keep the limit of 1 s while a server is dead.
 
