@@ -62,7 +62,9 @@ Json GroupMonitor::list_rows(decltype(list_sites)* list, const SiteFilter& filte
 
 Json GroupMonitor::get_bundle(const Subscriber& subscriber) {
   const auto read_group = [this] { return mirror_.get_layout().group; };
-  return inspect_bundle(context_, read_group, subscriber, context_.query_timeout).json;
+  Report report = inspect_bundle(context_, read_group, subscriber, context_.query_timeout);
+  if (!report.warnings.empty()) report.json["warnings"] = report.warnings;
+  return std::move(report.json);
 }
 
 Json GroupMonitor::find_subscribers(const std::string& text) {

@@ -2,6 +2,7 @@
 
 #include "api/assets.h"
 #include "api/routes.h"
+#include "ledger/keys.h"
 #include "monitoring/metric_list.h"
 #include "operations/group_health.h"
 #include "operations/provisioning_commands.h"
@@ -57,15 +58,30 @@ ApiResponse handle_site_history(const ApiCall& call) {
                                                 call.find_parameter("to").value_or("now")));
 }
 
+// Returns each subscriber that has had `name`. The ledger has an index of only the latest one.
+BundleRecords read_records_of_name(const ApiCall& call, LedgerClient& client, const std::string& name) {
+  const std::optional<Subscriber> latest = find_subscriber(client, name);
+  if (!latest) throw ApiError(404, "no subscriber is named " + name);
+  std::vector<std::string> keys{make_bundle_key(latest->id)};
+  call.backend.monitor.get_mirror().read_records([&](const LedgerMirror::Records& records) {
+    for (const auto& [id, record] : records) {
+      if (record.name() == name) keys.push_back(make_bundle_key(id));
+    }
+  });
+  BundleRecords records;
+  for (const KeyValue& entry : client.read_keys(keys))
+    records[BundleId{parse_key_id(entry.key).value_or(0)}] = parse_ledger_record<ledger::BundleRecord>(entry);
+  return records;
+}
+
 ApiResponse handle_usage(const ApiCall& call) {
   UsagePeriod period;
   if (const auto date = call.find_parameter("from")) period.start_date = parse_date(*date);
   if (const auto date = call.find_parameter("to")) period.end_date = parse_date(*date);
   const std::optional<std::string> name = call.find_parameter("name");
   const auto context = call.acquire_slow_context();
-  const std::optional<Subscriber> subscriber = name ? find_subscriber(context->ledger, *name) : std::nullopt;
-  if (name && !subscriber) throw ApiError(404, "no subscriber is named " + *name);
-  return make_report_response(run_subscriber_usage(*context, period, ',', subscriber));
+  const auto records = name ? std::optional(read_records_of_name(call, context->ledger, *name)) : std::nullopt;
+  return make_report_response(run_subscriber_usage(*context, period, ',', records));
 }
 
 ApiResponse handle_audit_events(const ApiCall& call) {

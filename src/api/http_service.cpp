@@ -1,6 +1,7 @@
 #include "api/http_service.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <httplib.h>
 #include <netinet/tcp.h>
@@ -53,8 +54,12 @@ ApiRequest convert_request(http::request<http::string_body> message, const IpAdd
   ApiRequest request{std::string(message.method_string()), std::string(message.target())};
   const size_t query_index = std::min(request.target.find('?'), request.target.size());
   request.path = httplib::detail::decode_url(request.target.substr(0, query_index), /*convert_plus_to_space=*/false);
-  httplib::detail::parse_query_text(request.target.substr(std::min(query_index + 1, request.target.size())),
-                                    request.parameters);
+  const std::string query = request.target.substr(std::min(query_index + 1, request.target.size()));
+  for (const auto parameter : absl::StrSplit(query, '&', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
+    request.parameters.emplace(httplib::detail::decode_url(parts.first, /*convert_plus_to_space=*/true),
+                               httplib::detail::decode_url(parts.second, /*convert_plus_to_space=*/true));
+  }
   for (const auto& field : message) {
     std::string& value = request.headers[absl::AsciiStrToLower(std::string(field.name_string()))];
     value += (value.empty() ? "" : ", ") + std::string(field.value());

@@ -8,6 +8,7 @@ namespace {
 
 // Longer than the pause between two calls of follow_ledger(), and than an election in the ledger.
 constexpr Duration max_current_age = 2s;
+constexpr Duration binding_refresh_interval = 2s;
 
 }  // namespace
 
@@ -26,6 +27,11 @@ LedgerMirror::LedgerMirror(Context& context) : context_(context) {
 void LedgerMirror::follow_ledger() {
   context_.store.run_callbacks();
   if (!context_.store.has_quorum()) return;
+  // The capacity includes the bound addresses of manual and disabled pools.
+  if (has_binding_changed_ && read_monotonic_clock() >= binding_refresh_time_) {
+    has_layout_changed_ = std::exchange(has_binding_changed_, false);
+    binding_refresh_time_ = read_monotonic_clock() + binding_refresh_interval;
+  }
   std::optional<GroupLayout> layout;
   try {
     if (std::exchange(has_layout_changed_, false)) layout.emplace(context_.ledger);
@@ -62,7 +68,11 @@ void LedgerMirror::apply_update(const WatchUpdate& update) {
   Records& records = update.is_snapshot || !records_ ? records_.emplace() : *records_;
   for (const KeyValue& entry : update.entries) {
     const BundleId bundle_id{parse_key_id(entry.key).value_or(0)};
-    if (entry.revision == 0 || !records[bundle_id].ParseFromString(entry.value)) records.erase(bundle_id);
+    ledger::BundleRecord& record = records[bundle_id];
+    const std::pair bindings(record.ipv4_address(), record.quarantined_bindings_size());
+    const bool is_valid = entry.revision != 0 && record.ParseFromString(entry.value);
+    has_binding_changed_ |= bindings != std::pair(record.ipv4_address(), record.quarantined_bindings_size());
+    if (!is_valid) records.erase(bundle_id);
   }
 }
 

@@ -34,6 +34,8 @@ class LedgerMirror {
 
   Context& context_;
   bool has_layout_changed_ = true;
+  bool has_binding_changed_ = false;
+  TimePoint binding_refresh_time_;
   // Guards the members below. It is never held during a request to the ledger.
   mutable std::mutex mutex_;
   GroupLayout layout_;

@@ -32,10 +32,12 @@ ApiResponse relay_request(const std::string& origin, const std::string& ca_file,
   for (const char* name : {"authorization", "content-type", "if-match", "if-none-match", "idempotency-key"}) {
     if (request.headers.contains(name)) relayed.set_header(name, request.get_header(name));
   }
+  relayed.set_header("x-forwarded-for", request.client_address.to_string());
   const httplib::Result result = client.send(relayed);
   if (!result) return make_error_response(502, fmt::format("no answer from {}: {}", origin, to_string(result.error())));
   ApiResponse response{static_cast<unsigned>(result->status), result->body, result->get_header_value("content-type")};
-  for (const char* name : {"etag", "allow", "retry-after", "www-authenticate"}) {
+  for (const char* name :
+       {"etag", "allow", "retry-after", "www-authenticate", "stackbond-missed-packets", "stackbond-warnings"}) {
     if (result->has_header(name)) response.headers[name] = result->get_header_value(name);
   }
   return response;

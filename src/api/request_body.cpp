@@ -165,7 +165,10 @@ SubscriberChange parse_subscriber_body(const ApiRequest& request, const std::str
               .may_lack_key = true,
               .profile = "",
               .replaces_labels = true,
-              .is_restricted = false};
+              .is_restricted = false,
+              .is_suspension_default = !body.contains("suspended"),
+              .is_restriction_default = !body.contains("restricted"),
+              .is_replacement = true};
   }
   for (const BodyField& field : subscriber_fields) {
     const auto value = body.find(field.key);

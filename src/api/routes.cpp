@@ -44,7 +44,10 @@ void ApiBackend::require_ledger() const {
 }
 
 std::string Caller::get_actor(const ApiRequest& request) const {
-  return fmt::format("token:{}@{}", token_name, request.client_address.to_string());
+  // Any client can send this header, so the peer's address stays.
+  const std::optional<IpAddress> origin = IpAddress::parse(request.get_header("x-forwarded-for"));
+  return fmt::format("token:{}@{}{}", token_name, request.client_address.to_string(),
+                     origin ? " for " + origin->to_string() : "");
 }
 
 ContextPool::Lease ApiCall::acquire_context() const {

@@ -46,7 +46,7 @@ struct Caller {
   // Of the token's record.
   Revision token_revision = 0;
 
-  // Returns "token:NAME@ADDRESS", for the audit log.
+  // Returns "token:NAME@ADDRESS", for the audit log. The client of a relay follows.
   [[nodiscard]] std::string get_actor(const ApiRequest& request) const;
 };
 

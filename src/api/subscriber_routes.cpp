@@ -1,5 +1,7 @@
 // The operations under /v1/subscribers.
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
 #include "api/conditional_write.h"
@@ -59,11 +61,11 @@ class SubscriberWrite : public ConditionalWrite {
   Subscriber stored_;
 };
 
-// `confirm` is called only if the subscriber has a fenced owner, and returns why the fence is not confirmed.
+// `confirm` is called only if a present or former owner must apply the change, and returns why that is not confirmed.
 ApiResponse make_write_response(const ApiCall& call, const Subscriber& subscriber, unsigned status,
                                 const std::function<std::string(Context&)>& confirm) {
   Report report{describe_settings(subscriber), "", make_address_warnings({subscriber})};
-  if (subscriber.record.fenced_owner_id() != 0) {
+  if (subscriber.record.fenced_owner_id() != 0 || subscriber.record.has_unapplied_change()) {
     try {
       report.error = confirm(*call.acquire_context());
     } catch (const std::runtime_error& error) {
@@ -175,6 +177,8 @@ ApiResponse handle_capture(const ApiCall& call) {
       *context, options, /*termination_descriptor=*/-1, [](const std::string& /*gateway_name*/) {},
       [&](std::string_view data) { response.body += data; });
   response.headers["stackbond-missed-packets"] = report.json["missed_packets"].dump();
+  if (!report.warnings.empty())
+    response.headers["stackbond-warnings"] = absl::CHexEscape(absl::StrJoin(report.warnings, "; "));
   return response;
 }
 

@@ -3,13 +3,45 @@
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
+#include <thread>
+
+#include "ledger/keys.h"
 #include "operations/fence_confirmation.h"
 #include "operations/provisioning_commands.h"
+#include "provisioning/group_records.h"
 
 namespace stackbond::ctl {
 namespace {
 
 Json describe_rate(uint32_t kbps) { return kbps == 0 ? Json() : Json(kbps / 1000.0); }
+
+// An owner clears has_unapplied_change with the commit after which it applies a change. Returns an error text or none.
+std::string wait_for_owners(LedgerClient& client, std::vector<std::string> keys) {
+  // It covers an owner's eviction.
+  constexpr Duration owner_timeout = 5s;
+  constexpr Duration owner_poll_interval = 25ms;
+  for (const TimePoint deadline = read_monotonic_clock() + owner_timeout; !keys.empty();) {
+    std::this_thread::sleep_for(owner_poll_interval);
+    std::vector<ledger::BundleRecord> records;
+    for (const KeyValue& entry : client.read_keys(std::exchange(keys, {}))) {
+      auto record = parse_ledger_record<ledger::BundleRecord>(entry);
+      if (!record.has_unapplied_change()) continue;
+      keys.push_back(entry.key);
+      records.push_back(std::move(record));
+    }
+    if (read_monotonic_clock() < deadline) continue;
+    // The next owner reads the record with its award.
+    const GroupRecords group(client);
+    for (const ledger::BundleRecord& record : records) {
+      const ledger::MemberRecord* const owner = group.find_owner(record);
+      if (owner == nullptr) continue;
+      return fmt::format("the change is stored, but {} has not applied it to {}; repeat the command to check again",
+                         owner->name(), record.name());
+    }
+    break;
+  }
+  return "";
+}
 
 }  // namespace
 
@@ -54,15 +86,21 @@ std::string confirm_changes(Context& context, const std::vector<SubscriberChange
                             const std::vector<Subscriber>& subscribers) {
   std::vector<Subscriber> stopped_subscribers;
   std::vector<Subscriber> resumed_subscribers;
+  std::vector<std::string> unapplied_keys;
   for (size_t index = 0; index < changes.size(); ++index) {
     const SubscriberChange& change = changes[index];
     if (change.is_suspended.value_or(false) || change.revokes_current_key || change.ipv4_address || change.pool)
       stopped_subscribers.push_back(subscribers[index]);
     if (!change.is_suspended.value_or(true)) resumed_subscribers.push_back(subscribers[index]);
+    // The servers pace the changes of an import, which can take minutes.
+    const bool limits_traffic = change.is_restricted.value_or(false) || change.down_rate_kbps || change.up_rate_kbps;
+    if (limits_traffic && !change.is_imported && subscribers[index].record.has_unapplied_change())
+      unapplied_keys.push_back(make_bundle_key(subscribers[index].id));
   }
   // This replaces the suspension in the FencedRecords of the processes that have confirmed it. A failure is no error.
   confirm_fences(context, resumed_subscribers, 0s);
-  return confirm_subscriber_fences(context, stopped_subscribers);
+  const std::string error = confirm_subscriber_fences(context, stopped_subscribers);
+  return error.empty() ? wait_for_owners(context.ledger, std::move(unapplied_keys)) : error;
 }
 
 ledger::Enrolment make_enrolment(const EnrolmentSecret& secret, WallTime expiry_time) {

@@ -13,7 +13,7 @@ namespace stackbond::ctl {
 Json describe_settings(const Subscriber& subscriber);
 std::vector<std::string> make_address_warnings(const std::vector<Subscriber>& subscribers);
 
-// Both return an empty text if the hosts confirm that the traffic which the changes end has stopped, and otherwise the
+// Both return an empty text if the hosts confirm that the changes stop or limit the traffic, and otherwise the
 // cause. `subscribers` are the results of the changes.
 std::string confirm_subscriber_fences(Context& context, const std::vector<Subscriber>& subscribers);
 std::string confirm_changes(Context& context, const std::vector<SubscriberChange>& changes,

@@ -27,7 +27,7 @@ UsageMap query_complete_usage(Context& context, const BundleRecords& records) {
 }
 
 Report run_subscriber_usage(Context& context, const UsagePeriod& period, char separator,
-                            const std::optional<Subscriber>& subscriber) {
+                            const std::optional<BundleRecords>& selected_records) {
   if (period.start_date && period.end_date && *period.start_date >= *period.end_date)
     throw std::invalid_argument("expected a later date for --to than for --from, because the period excludes its end");
   const CsvRow keys{"name", "id", "removed", "down_bytes", "up_bytes", "down_packets", "up_packets"};
@@ -37,8 +37,7 @@ Report run_subscriber_usage(Context& context, const UsagePeriod& period, char se
     return read_usage_snapshot(context.ledger, archive, date, report.warnings);
   };
   UsageMap start_totals = period.start_date ? read_snapshot(*period.start_date) : UsageMap();
-  const BundleRecords records =
-      subscriber ? BundleRecords{{subscriber->id, subscriber->record}} : context.ledger.list_bundles();
+  const BundleRecords records = selected_records ? *selected_records : context.ledger.list_bundles();
   UsageMap end_totals = period.end_date ? read_snapshot(*period.end_date) : query_complete_usage(context, records);
   for (const auto& [id, record] : records) {
     const provisioning::UsageTotals usage = subtract_usage(end_totals[id], start_totals[id]);

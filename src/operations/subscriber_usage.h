@@ -14,9 +14,9 @@ struct UsagePeriod {
   std::optional<absl::CivilDay> end_date;
 };
 
-// With a `subscriber`, it lists no other.
+// With `selected_records`, it lists no other subscriber.
 Report run_subscriber_usage(Context& context, const UsagePeriod& period, char separator,
-                            const std::optional<Subscriber>& subscriber = {});
+                            const std::optional<BundleRecords>& selected_records = {});
 Report run_usage_snapshot(Context& context);
 
 }  // namespace stackbond::ctl

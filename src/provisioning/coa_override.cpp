@@ -34,6 +34,15 @@ void omit_base_settings(const ledger::BundleRecord& record, SubscriberChange& ch
   if (change.routed_prefixes == reversal.routed_prefixes) change.routed_prefixes.reset();
 }
 
+void omit_coa_settings(const ledger::BundleRecord& record, SubscriberChange& change) {
+  const SubscriberChange reversal = make_coa_reversal(record, record.radius_state().coa());
+  if (reversal.down_rate_kbps && change.down_rate_kbps == record.down_rate_kbps()) change.down_rate_kbps.reset();
+  if (reversal.up_rate_kbps && change.up_rate_kbps == record.up_rate_kbps()) change.up_rate_kbps.reset();
+  if (reversal.routed_prefixes && change.routed_prefixes &&
+      std::ranges::equal(*change.routed_prefixes, record.routed_prefixes(), {}, &IpPrefix::to_string))
+    change.routed_prefixes.reset();
+}
+
 void end_overrides(const SubscriberChange& change, radius::SubscriberState& state) {
   radius::CoaOverride& coa = *state.mutable_coa();
   for (radius::Settings* settings : {coa.mutable_settings(), coa.mutable_base()}) {

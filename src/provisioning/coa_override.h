@@ -15,6 +15,9 @@ ledger::BundleRecord revert_coa_settings(ledger::BundleRecord record);
 // Removes from `change` each setting that equals the value that returns after the CoA of `record`.
 void omit_base_settings(const ledger::BundleRecord& record, SubscriberChange& change);
 
+// Removes from `change` each setting that equals the value that the CoA of `record` has set.
+void omit_coa_settings(const ledger::BundleRecord& record, SubscriberChange& change);
+
 // Removes from `state` the override of each setting that `change` has.
 void end_overrides(const SubscriberChange& change, radius::SubscriberState& state);
 

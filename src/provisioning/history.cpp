@@ -221,17 +221,25 @@ std::optional<WallTime> advance_retention(LedgerClient& client, std::optional<ui
     chosen.set_day_count(retention.day_count());
     if ((day_count || setting.revision != 0) && setting.value != chosen.SerializeAsString())
       transaction.writes.push_back({setting.key, chosen.SerializeAsString()});
+    const WallTime today = std::chrono::floor<std::chrono::days>(now);
     const WallTime horizon =
-        std::chrono::floor<std::chrono::days>(now) -
-        std::chrono::days(retention.day_count() != 0 ? retention.day_count() : default_retention_day_count);
-    if (!day_count && to_stored_time(horizon) <= retention.pruned_time()) return std::nullopt;
-    const auto step = std::chrono::floor<std::chrono::days>(horizon - to_wall_time(retention.pruned_time()));
+        today - std::chrono::days(retention.day_count() != 0 ? retention.day_count() : default_retention_day_count);
+    // After a rise of the retention, the horizon stays behind pruned_time for as many days.
+    const bool is_behind = to_stored_time(horizon) < retention.pruned_time();
+    const WallTime run_time =
+        retention.run_time() != 0 ? to_wall_time(retention.run_time()) : today - std::chrono::days(1);
+    const auto step = std::chrono::floor<std::chrono::days>(
+        is_behind ? today - run_time : horizon - to_wall_time(retention.pruned_time()));
+    if (!day_count && step.count() <= 0) return std::nullopt;
     if (!day_count && !is_time_confirmed && retention.pruned_time() != 0 && step > max_unconfirmed_step) {
+      // No history is overdue yet, so an error would call for nothing.
+      if (is_behind) return std::nullopt;
       throw std::runtime_error(fmt::format(
           "the clock has advanced by {} days since the history was last pruned, and no second server confirms that; "
           "if it is {}, run `history prune --retention-days {}`",
           step.count(), format_wall_time(now), read_history_retention(client).day_count()));
     }
+    retention.set_run_time(to_stored_time(today));
     retention.set_pruned_time(std::max(retention.pruned_time(), to_stored_time(horizon)));
     transaction.writes.push_back({entry.key, retention.SerializeAsString()});
     const TransactionResult result = commit_audited_transactions(client, {transaction}).front();

@@ -355,7 +355,12 @@ void commit_chunk(LedgerClient& client, std::span<Task> tasks, const Transaction
   import_lock.renew_lock();
   if (std::ranges::any_of(tasks, &Task::changes_record)) {
     const ledger::Stamp setting_stamp = read_next_stamp(client);
-    for (Task& task : tasks) stamp_changes(task.stored.subscriber.record, task.result->record, setting_stamp);
+    for (Task& task : tasks) {
+      stamp_changes(task.stored.subscriber.record, task.result->record, setting_stamp);
+      // RADIUS's first answer ends a suspension that has the stamp of the name, as that of an import does.
+      if (task.is_addition() && task.change->is_replacement && task.result->record.is_suspended())
+        stamp_completion(task.result->record, Setting::suspension, Setting::suspension);
+    }
   }
   const ChangeStamp stamp = client.create_stamp();
   std::vector<Transaction> transactions;

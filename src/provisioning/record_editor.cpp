@@ -21,6 +21,8 @@ RecordEditor::RecordEditor(SubscriberChange change, BundleId id, const ledger::B
                            ledger::BundleRecord& record, std::vector<std::string>& new_bindings)
     : change_(std::move(change)), id_(id), stored_record_(stored_record), record_(record), new_bindings_(new_bindings) {
   if (change_.is_imported) omit_base_settings(stored_record_, change_);
+  // A client of the API reads the values of a CoA, and may send them back.
+  if (change_.remote_request) omit_coa_settings(stored_record_, change_);
 }
 
 void RecordEditor::apply_settings() {
@@ -31,6 +33,7 @@ void RecordEditor::apply_settings() {
   } else if (record_.radius_state().has_coa()) {
     end_overrides(change_, *record_.mutable_radius_state());
   }
+  if (!change_.radius_state) reconcile_radius_blocks();
   if (change_.enrolment) *record_.mutable_enrolment() = *change_.enrolment;
   const uint32_t down_rate = change_.down_rate_kbps.value_or(record_.down_rate_kbps());
   const uint32_t up_rate = change_.up_rate_kbps.value_or(record_.up_rate_kbps());
@@ -51,6 +54,19 @@ void RecordEditor::apply_settings() {
   if (is_suspended && !record_.is_suspended()) fence_owner(record_);
   record_.set_is_suspended(is_suspended);
   if (change_.ended_session_id == record_.session().id()) end_sessions(record_);
+}
+
+void RecordEditor::reconcile_radius_blocks() {
+  const radius::Settings& answer = stored_record_.radius_state().answer();
+  const auto is_operator_decision = [this](std::optional<bool> value, bool stored_value) {
+    return value && (*value != stored_value || !(change_.is_imported || change_.is_replacement));
+  };
+  if (answer.is_suspended() && is_operator_decision(change_.is_suspended, stored_record_.is_suspended()))
+    record_.mutable_radius_state()->set_has_operator_suspension(*change_.is_suspended);
+  if (answer.is_restricted() && is_operator_decision(change_.is_restricted, stored_record_.is_restricted()))
+    record_.mutable_radius_state()->set_has_operator_restriction(*change_.is_restricted);
+  if (answer.is_suspended() && change_.is_suspension_default) change_.is_suspended.reset();
+  if (answer.is_restricted() && change_.is_restriction_default) change_.is_restricted.reset();
 }
 
 void RecordEditor::apply_labels() {

@@ -24,6 +24,8 @@ class RecordEditor {
 
  private:
   void apply_keys();
+  // Records whether the operator wants a block that RADIUS has set too, and keeps a default from ending it.
+  void reconcile_radius_blocks();
   void apply_labels();
   void apply_routed_prefixes(AddressAllocator& allocator);
   void apply_free_address(AddressAllocator& allocator);

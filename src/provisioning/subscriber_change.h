@@ -64,6 +64,11 @@ struct SubscriberChange {
   std::optional<std::string> pool;
   // Its state is the name's latest subscriber, which may be removed, or else one with the identifier 0.
   std::optional<RemoteRequest<Subscriber>> remote_request;
+  // Set if the value of is_suspended or is_restricted is only a default, which ends no block by RADIUS.
+  bool is_suspension_default = false;
+  bool is_restriction_default = false;
+  // It has every setting, as a copy of an earlier read does. A block that it repeats stays that of its author.
+  bool is_replacement = false;
 };
 
 // Accepts 1 to 64 ASCII letters, digits and the characters "-_.:@", beginning with a letter or a digit. `kind` is

@@ -32,15 +32,27 @@ std::string describe_error(const AnswerTask& task) {
   return fmt::format("{}", fmt::join(causes, "; "));
 }
 
+bool is_coa_newer(const SubscriberSnapshot& snapshot, const AnswerTask& task) {
+  return snapshot.state.latest_request().arrival_time() != task.answer->coa_arrival_time;
+}
+
+// Returns whether the answer would end a block that a CoA request may have set after the Access-Request.
+bool is_outdated_answer(const SubscriberSnapshot& snapshot, const AnswerTask& task) {
+  const Settings& stored = snapshot.state.answer();
+  const bool suspends = task.is_refusal() && !task.service.is_restriction;
+  return is_coa_newer(snapshot, task) && !suspends &&
+         (stored.is_suspended() || (stored.is_restricted() && !task.service.is_restriction));
+}
+
 SubscriberChange plan_settings(SubscriberSnapshot& snapshot, const AnswerTask& task, const GroupOptions& options,
                                WallTime now) {
   if (task.conflicts.size() > 1) return {.name = snapshot.record.name()};
-  if (task.service.is_restriction) return plan_restriction(snapshot, now);
+  if (task.service.is_restriction)
+    return plan_restriction(snapshot, task.conflicts.empty() ? task.service.settings : Settings(), now);
   if (task.is_refusal()) return plan_suspension(snapshot, now);
   Settings settings = task.service.settings;
   if (task.conflicts.empty() && task.service.is_understood()) {
-    const bool is_coa_newer = snapshot.state.latest_request().arrival_time() != task.answer->coa_arrival_time;
-    return plan_acceptance(snapshot, std::move(settings), options.default_rates, is_coa_newer, now);
+    return plan_acceptance(snapshot, std::move(settings), options.default_rates, is_coa_newer(snapshot, task), now);
   }
   if (!task.conflicts.empty()) settings.clear_ipv4_address();
   return plan_partial_acceptance(snapshot, settings, now);
@@ -51,10 +63,12 @@ SubscriberChange plan_answer(SubscriberSnapshot& snapshot, const AnswerTask& tas
   // An earlier release did not reserve the prefixes that its CoA replaced, so they may be the cause of the conflict.
   if (!task.conflicts.empty() && snapshot.state.has_coa() && !snapshot.record.radius_state().has_coa())
     snapshot.state.mutable_coa()->mutable_base()->clear_routed_prefixes();
-  const SubscriberChange change = plan_settings(snapshot, task, options, now);
+  const bool is_outdated = is_outdated_answer(snapshot, task);
+  const SubscriberChange change =
+      is_outdated ? SubscriberChange{.name = snapshot.record.name()} : plan_settings(snapshot, task, options, now);
   Authorization& authorization = snapshot.authorization;
   authorization.set_error(describe_error(task));
-  if (task.is_refusal() || !snapshot.state.answer().is_suspended())
+  if (!is_outdated && (task.is_refusal() || !snapshot.state.answer().is_suspended()))
     authorization.set_block_cause(task.service.block_cause);
   if (task.is_accepted()) {
     const std::vector<std::string> classes = task.answer->response.list_values("Class");

@@ -188,7 +188,8 @@ SubscriberChange CoaServer::plan_request(const Packet& request, SubscriberSnapsh
     snapshot.authorization.set_block_cause(service.block_cause);
     // As an answer, the block ends with the next Access-Accept that has none.
     const WallTime now = ledger_.create_stamp().time;
-    SubscriberChange change = service.is_restriction ? plan_restriction(snapshot, now) : plan_suspension(snapshot, now);
+    SubscriberChange change =
+        service.is_restriction ? plan_restriction(snapshot, service.settings, now) : plan_suspension(snapshot, now);
     (service.is_restriction ? change.is_restricted : change.is_suspended) = true;
     return change;
   }

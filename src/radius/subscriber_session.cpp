@@ -57,6 +57,9 @@ void SubscriberSession::handle_record(BundleId id, ledger::BundleRecord record, 
       stamp.is_disconnect() && stamp.arrival_time() != previous.radius_state().latest_request().arrival_time();
   if (is_disconnected) disconnect_time_ = context_.time;
   if (is_disconnected && rejections_) rejections_->send_time = distant_past;
+  // A restriction ends no session, and its record can arrive after the result of its answer.
+  if (subscriber.record.radius_state().answer().is_restricted())
+    next_request_.due_time = std::min(next_request_.due_time, context_.time + get_request_interval());
   if (!has_session_changed) return;
   invalidate_answer();
   request_answer();
@@ -134,7 +137,10 @@ Demand SubscriberSession::get_demand(Function function) const {
 
 Duration SubscriberSession::get_request_interval() const {
   const Duration interval = context_.options.authorization_interval;
-  return is_refused_ || needs_retry_ || rejections_ ? std::min(interval, refused_request_interval) : interval;
+  const Subscriber* const subscriber = find_current();
+  const bool is_restricted = subscriber != nullptr && subscriber->record.radius_state().answer().is_restricted();
+  return is_refused_ || is_restricted || needs_retry_ || rejections_ ? std::min(interval, refused_request_interval)
+                                                                     : interval;
 }
 
 bool SubscriberSession::may_exceed_limit() const {

@@ -73,6 +73,27 @@ Settings get_previous_answer(const SubscriberSnapshot& snapshot) {
   return answer;
 }
 
+// Removes from `change` the end of each block that an operator has set too.
+void keep_operator_blocks(SubscriberState& state, SubscriberChange& change) {
+  if (change.is_suspended == false && state.has_operator_suspension()) change.is_suspended.reset();
+  if (change.is_restricted == false && state.has_operator_restriction()) change.is_restricted.reset();
+  if (!state.answer().is_suspended()) state.clear_has_operator_suspension();
+  if (!state.answer().is_restricted()) state.clear_has_operator_restriction();
+}
+
+// Gives `answer` and `change` each new rate of `settings` that is below the subscriber's lasting one.
+void apply_lower_rates(const SubscriberSnapshot& snapshot, const Settings& settings, Settings& answer,
+                       SubscriberChange& change) {
+  const ledger::BundleRecord& record = snapshot.record;
+  const SubscriberChange reversal = make_coa_reversal(record, snapshot.state.coa());
+  if (settings.down_rate_kbps() != answer.down_rate_kbps() &&
+      is_lower_rate(settings.down_rate_kbps(), reversal.down_rate_kbps.value_or(record.down_rate_kbps())))
+    answer.set_down_rate_kbps(change.down_rate_kbps.emplace(settings.down_rate_kbps()));
+  if (settings.up_rate_kbps() != answer.up_rate_kbps() &&
+      is_lower_rate(settings.up_rate_kbps(), reversal.up_rate_kbps.value_or(record.up_rate_kbps())))
+    answer.set_up_rate_kbps(change.up_rate_kbps.emplace(settings.up_rate_kbps()));
+}
+
 // Returns false if the stored answer is the same.
 bool store_answer(SubscriberState& state, const Settings& answer, WallTime now) {
   if (is_equal(answer, state.answer())) return false;
@@ -126,6 +147,8 @@ SubscriberChange plan_expiry(SubscriberSnapshot& snapshot) {
 }
 
 SubscriberChange plan_suspension(SubscriberSnapshot& snapshot, WallTime now) {
+  if (!get_previous_answer(snapshot).is_suspended())
+    snapshot.state.set_has_operator_suspension(snapshot.record.is_suspended());
   Settings answer = snapshot.state.answer();
   answer.set_is_suspended(true);
   if (!store_answer(snapshot.state, answer, now)) return plan_expiry(snapshot);
@@ -133,12 +156,18 @@ SubscriberChange plan_suspension(SubscriberSnapshot& snapshot, WallTime now) {
   return {.name = snapshot.record.name(), .is_suspended = true};
 }
 
-SubscriberChange plan_restriction(SubscriberSnapshot& snapshot, WallTime now) {
+SubscriberChange plan_restriction(SubscriberSnapshot& snapshot, const Settings& settings, WallTime now) {
   Settings answer = get_previous_answer(snapshot);
   SubscriberChange change{.name = snapshot.record.name(), .is_restricted = true};
   if (answer.is_suspended()) answer.set_is_suspended(change.is_suspended.emplace(false));
+  if (!answer.is_restricted()) snapshot.state.set_has_operator_restriction(snapshot.record.is_restricted());
   answer.set_is_restricted(true);
-  return store_answer(snapshot.state, answer, now) ? change : plan_expiry(snapshot);
+  apply_lower_rates(snapshot, settings, answer, change);
+  if (!store_answer(snapshot.state, answer, now)) return plan_expiry(snapshot);
+  keep_operator_blocks(snapshot.state, change);
+  // No conflict over the routed prefixes of a CoA may prevent a restriction without a rate.
+  if (!change.down_rate_kbps && !change.up_rate_kbps) return change;
+  return plan_lasting_change(snapshot, change, /*keeps_coa=*/true);
 }
 
 SubscriberChange plan_acceptance(SubscriberSnapshot& snapshot, Settings answer, const DefaultRates& default_rates,
@@ -149,22 +178,17 @@ SubscriberChange plan_acceptance(SubscriberSnapshot& snapshot, Settings answer, 
   SubscriberChange change = make_change(snapshot.record.name(), previous, answer);
   if (change.down_rate_kbps && !answer.has_down_rate_kbps()) change.down_rate_kbps = default_rates.down_rate_kbps;
   if (change.up_rate_kbps && !answer.has_up_rate_kbps()) change.up_rate_kbps = default_rates.up_rate_kbps;
+  keep_operator_blocks(snapshot.state, change);
   return plan_lasting_change(snapshot, change, is_coa_newer);
 }
 
 SubscriberChange plan_partial_acceptance(SubscriberSnapshot& snapshot, const Settings& settings, WallTime now) {
   const ledger::BundleRecord& record = snapshot.record;
-  const SubscriberChange reversal = make_coa_reversal(record, snapshot.state.coa());
   Settings answer = snapshot.state.answer();
   SubscriberChange change;
   if (settings.has_ipv4_address() && settings.ipv4_address() != answer.ipv4_address())
     answer.set_ipv4_address(change.ipv4_address.emplace(settings.ipv4_address()));
-  if (settings.down_rate_kbps() != answer.down_rate_kbps() &&
-      is_lower_rate(settings.down_rate_kbps(), reversal.down_rate_kbps.value_or(record.down_rate_kbps())))
-    answer.set_down_rate_kbps(change.down_rate_kbps.emplace(settings.down_rate_kbps()));
-  if (settings.up_rate_kbps() != answer.up_rate_kbps() &&
-      is_lower_rate(settings.up_rate_kbps(), reversal.up_rate_kbps.value_or(record.up_rate_kbps())))
-    answer.set_up_rate_kbps(change.up_rate_kbps.emplace(settings.up_rate_kbps()));
+  apply_lower_rates(snapshot, settings, answer, change);
   // Without this field, the first answer that is understood resumes a subscriber that awaits it.
   if (!answer.has_is_suspended() && !awaits_first_answer(record)) answer.set_is_suspended(false);
   if (!store_answer(snapshot.state, answer, now)) return plan_expiry(snapshot);

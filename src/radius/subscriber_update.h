@@ -39,8 +39,8 @@ bool has_expired_coa(const ledger::BundleRecord& record, const SubscriberState& 
 SubscriberChange plan_expiry(SubscriberSnapshot& snapshot);
 // For a rejection or a block. The subscriber keeps its other settings.
 SubscriberChange plan_suspension(SubscriberSnapshot& snapshot, WallTime now);
-// For a block that restricts. It ends a suspension by RADIUS.
-SubscriberChange plan_restriction(SubscriberSnapshot& snapshot, WallTime now);
+// For a block that restricts. It ends a suspension by RADIUS, and applies the rates of `settings` that are lower.
+SubscriberChange plan_restriction(SubscriberSnapshot& snapshot, const Settings& settings, WallTime now);
 // `is_coa_newer` means that a CoA has followed the Access-Request, so that it outlasts this answer.
 SubscriberChange plan_acceptance(SubscriberSnapshot& snapshot, Settings answer, const DefaultRates& default_rates,
                                  bool is_coa_newer, WallTime now);

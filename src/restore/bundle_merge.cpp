@@ -112,8 +112,10 @@ void replace_answer_field(const radius::SubscriberState& source, Setting setting
     *answer.mutable_routed_prefixes() = source_answer.routed_prefixes();
   } else if (setting == Setting::suspension) {
     answer.set_is_suspended(source_answer.is_suspended());
+    state.set_has_operator_suspension(source.has_operator_suspension());
   } else if (setting == Setting::restriction) {
     answer.set_is_restricted(source_answer.is_restricted());
+    state.set_has_operator_restriction(source.has_operator_restriction());
   } else if (setting == Setting::down_rate) {
     source_answer.has_down_rate_kbps() ? answer.set_down_rate_kbps(source_answer.down_rate_kbps())
                                        : answer.clear_down_rate_kbps();

@@ -41,6 +41,7 @@ class HttpServiceTest : public testing::Test {
 
   boost::asio::io_context io_;
   HttpService service_{{IpAddress::from_ipv4(0x7f00'0001), 0}, {}, [](const ApiRequest& request) {
+                         if (request.path == "/label") return ApiResponse{.body = request.parameters.begin()->second};
                          if (request.path == "/exception") throw std::logic_error("handler");
                          if (request.path == "/large-header")
                            return ApiResponse{.headers = {{"etag", std::string(70'000, 'x')}}};
@@ -52,6 +53,11 @@ TEST_F(HttpServiceTest, AnswersPipelinedAndChunkedRequestsInTheirOrder) {
   EXPECT_THAT(fetch_response("PUT /a%40b HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nxy\r\n1\r\nz\r\n0\r\n\r\n"
                              "HEAD /b HTTP/1.1\r\n\r\nGET /c?d=e HTTP/1.1\r\nConnection: close\r\n\r\n"),
               testing::AllOf(HasSubstr("</a@b xyz>"), testing::Not(HasSubstr("</b")), EndsWith("</c >")));
+}
+
+TEST_F(HttpServiceTest, SplitsAQueryParameterAtItsFirstEqualsSign) {
+  EXPECT_THAT(fetch_response("GET /label?label=region=north+%26east HTTP/1.0\r\n\r\n"),
+              EndsWith("\nregion=north &east"));
 }
 
 TEST_F(HttpServiceTest, NamesTheLimitThatARequestExceeds) {

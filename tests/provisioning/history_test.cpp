@@ -136,6 +136,22 @@ TEST_F(ReplacedPoolTest, AnEventOfAnEarlierReleaseIsRightOrUncertain) {
   EXPECT_THAT(list_holders(), ElementsAre("farm 2001:db9:0:200::/56?", "shop 2001:db9:0:200::/56"));
 }
 
+TEST_F(HistoryTest, PrunesDailyAfterARiseOfTheRetention) {
+  prune_history(client_, std::nullopt);
+  prune_history(client_, 730);
+  const std::string key = std::string(request_prefix) + "expired";
+  store_.write_key(key, "");
+  prune_history(client_, std::nullopt);
+  EXPECT_NE(store_.read_key(key).revision, 0);
+  ++day_;
+  prune_history(client_, std::nullopt);
+  EXPECT_EQ(store_.read_key(key).revision, 0);
+  day_ += 100;
+  store_.write_key(key, "");
+  prune_history(client_, std::nullopt);
+  EXPECT_NE(store_.read_key(key).revision, 0);
+}
+
 TEST_F(HistoryTest, PrunesACommitWindowWithItsLastEvent) {
   store_.before_transaction = [&](const Transaction& transaction) { day_ += transaction.writes.size() > 2 ? 5 : 0; };
   bind_subscriber("current", "10.0.1.2");

@@ -152,6 +152,100 @@ TEST_F(AuthorizationTest, ASelectedBlockRestrictsAndARejectStillSuspends) {
   EXPECT_EQ(read_state(), std::pair(true, false));
 }
 
+TEST_F(AuthorizationTest, AnAnswerEndsNoBlockThatAnOperatorHasSetBeforeOrDuringItsOwn) {
+  options.restrict_on = {"Filter-Id=unpaid"};
+  for (const bool is_restriction : {false, true}) {
+    const auto set_block = [&](bool value, bool is_replacement = false) {
+      SubscriberChange change{.name = "farm", .is_replacement = is_replacement};
+      (is_restriction ? change.is_restricted : change.is_suspended) = value;
+      apply_changes(ledger, {change});
+    };
+    const auto block_account = [&] { accept_farm({{"Filter-Id", is_restriction ? "unpaid" : "blocked"}}); };
+    const auto is_blocked_after_payment = [&] {
+      accept_farm({});
+      return is_restriction ? read_record().is_restricted() : read_record().is_suspended();
+    };
+    set_block(true);
+    block_account();
+    EXPECT_TRUE(is_blocked_after_payment());
+    set_block(false);
+    block_account();
+    set_block(true);
+    EXPECT_TRUE(is_blocked_after_payment());
+    set_block(false);
+    block_account();
+    set_block(true, /*is_replacement=*/true);
+    EXPECT_FALSE(is_blocked_after_payment());
+  }
+}
+
+TEST_F(AuthorizationTest, APutEndsABlockByRadiusOnlyIfItNamesIt) {
+  options.restrict_on = {"Filter-Id=unpaid"};
+  accept_farm({{"Filter-Id", "unpaid"}});
+  apply_answer({Code::access_reject});
+  for (const bool is_default : {true, false}) {
+    apply_changes(ledger, {{.name = "farm",
+                            .is_suspended = false,
+                            .is_restricted = false,
+                            .is_suspension_default = is_default,
+                            .is_restriction_default = is_default}});
+    EXPECT_EQ(std::pair(read_record().is_suspended(), read_record().is_restricted()),
+              std::pair(is_default, is_default));
+  }
+}
+
+TEST_F(AuthorizationTest, TheFirstAnswerKeepsTheSuspensionOfAnAdditionByPut) {
+  const BundleId id =
+      add_subscribers(ledger, {{.name = "new", .public_key = Key{3}, .is_suspended = true, .is_replacement = true}})[0]
+          .id;
+  SubscriberSnapshot snapshot = read_snapshots(ledger, {id}).front();
+  EXPECT_EQ(plan_acceptance(snapshot, {}, {}, /*is_coa_newer=*/false, {}).is_suspended, std::nullopt);
+}
+
+TEST_F(AuthorizationTest, ARequestThatRepeatsTheValuesOfACoaKeepsItsEnd) {
+  accept_farm({{"Mikrotik-Rate-Limit", "20M"}});
+  set_session(7);
+  send_request(Code::coa_request,
+               {{"User-Name", "farm"}, {"Mikrotik-Rate-Limit", "500M"}, {"Framed-Route", "203.0.113.8/29"}});
+  SubscriberChange change{.name = "farm",
+                          .routed_prefixes = parse_prefix_list("203.0.113.8/29"),
+                          .down_rate_kbps = 500'000,
+                          .up_rate_kbps = 7000};
+  change.remote_request.emplace();
+  apply_changes(ledger, {change});
+  set_session(8);
+  end_expired_coas(ledger, {BundleId{1}});
+  EXPECT_EQ(std::pair(read_record().up_rate_kbps(), read_record().down_rate_kbps()), std::pair(7000U, 20'000U));
+  EXPECT_THAT(read_record().routed_prefixes(), IsEmpty());
+}
+
+TEST_F(AuthorizationTest, AnAnswerFromBeforeACoaEndsNoneOfItsBlocks) {
+  options.restrict_on = {"Filter-Id=unpaid"};
+  const Transaction::Condition fence = take_over_state(ledger, options).fence;
+  set_session(7);
+  for (const char* block : {"unpaid", "blocked"}) {
+    send_request(Code::coa_request, {{"User-Name", "farm"}, {"Filter-Id", block}});
+    const std::string record = read_record().SerializeAsString();
+    for (const auto& attributes : {std::vector<Attribute>(), {{"Filter-Id", "unpaid"}}})
+      apply_answers(ledger, options, fence, {{BundleId{1}, {Code::access_accept, attributes}}});
+    EXPECT_EQ(read_record().SerializeAsString(), record);
+  }
+  EXPECT_TRUE(read_record().is_restricted() && read_record().is_suspended());
+}
+
+TEST_F(AuthorizationTest, ARestrictionAppliesItsLowerRateUntilTheNextAnswer) {
+  options.restrict_on = {"Filter-Id=unpaid"};
+  set_session(7);
+  for (const bool is_coa : {false, true}) {
+    accept_farm({{"Mikrotik-Rate-Limit", "20M"}});
+    EXPECT_EQ(std::pair(read_record().is_restricted(), read_record().down_rate_kbps()), std::pair(false, 20'000U));
+    const std::vector<Attribute> attributes{
+        {"User-Name", "farm"}, {"Filter-Id", "unpaid"}, {"Mikrotik-Rate-Limit", "1M"}};
+    is_coa ? void(send_request(Code::coa_request, attributes)) : void(accept_farm(attributes));
+    EXPECT_EQ(std::pair(read_record().is_restricted(), read_record().down_rate_kbps()), std::pair(true, 1000U));
+  }
+}
+
 TEST_F(AuthorizationTest, AFramedPoolMovesTheSubscriberOnce) {
   add_pool(ledger, {.ipv4_prefix = parse_prefix("10.5.0.0/24"),
                     .gateway_id = GatewayId{1},

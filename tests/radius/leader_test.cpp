@@ -70,6 +70,18 @@ TEST_F(LeaderTest, ReportsASessionWithoutTheUsageBeforeAccountingBegan) {
   EXPECT_EQ(database.sum_bytes(farm_id), (uint64_t{5} << 32) + 9);
 }
 
+TEST_F(LeaderTest, AsksEveryMinuteAboutARestrictedSubscriber) {
+  options.restrict_on = {"Filter-Id=unpaid"};
+  connect_site(7);
+  database.accounts["farm"].reply = {{"Filter-Id", "unpaid"}};
+  send_request(Code::coa_request, {{"User-Name", "farm"}, {"Filter-Id", "unpaid"}});
+  run_events(200s);
+  EXPECT_TRUE(read_record().is_restricted());
+  database.accounts["farm"].reply.clear();
+  run_events(62s);
+  EXPECT_FALSE(read_record().is_restricted());
+}
+
 TEST_F(LeaderTest, ReportsTheUsageOfALateStartWithoutWaitingForTheInterval) {
   set_session(7);
   byte_counts[farm_id] += 70;

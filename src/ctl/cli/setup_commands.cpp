@@ -48,6 +48,11 @@ Report run_init(const std::filesystem::path& plan_path, const std::filesystem::p
                 const std::filesystem::path& passphrase_path) {
   const GroupPlan plan = read_group_plan(ConfigFile(plan_path));
   const std::string passphrase = passphrase_path.empty() ? "" : read_passphrase(passphrase_path);
+  // Nobody would type these bytes again after the file is lost.
+  if (passphrase.starts_with("\xef\xbb\xbf") || passphrase.find('\0') != std::string::npos) {
+    throw std::invalid_argument(
+        fmt::format("{} has a byte order mark or is UTF-16: save it as plain UTF-8", passphrase_path.string()));
+  }
   write_group_files(plan, output_directory);
   Json rows = Json::array();
   std::vector<std::string> warnings;

@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""API-16: the lists take the filter label=KEY=VALUE, as the OpenAPI file describes it.
+"""The lists take the filter label=KEY=VALUE, as the OpenAPI file describes it.
 
 RFC 3986 permits "=" in a query's value, and curl sends it as typed. The control encodes it as %3D.
 """
@@ -8,7 +8,7 @@ import time
 
 from fixture.api_host import start_api
 from fixture.radius_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import log_message
 
 SEPARATOR = "%3D" if IS_CONTROL else "="
@@ -29,4 +29,4 @@ def check_label_filter() -> tuple[bool, str]:
     return compare_values(expected, actual)
 
 
-run_test(check_label_filter, Expected.FAILURE)
+run_test(check_label_filter)

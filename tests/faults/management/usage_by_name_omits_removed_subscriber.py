@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""API-15: /v1/usage?name=NAME fails or warns rather than return a part.
+"""/v1/usage?name=NAME fails or warns rather than return a part.
 
 `farm` sends 100,000 bytes. It is removed and added again, as docs/subscribers.md advises for a move to another
 gateway's pool. The control leaves it as it is.
@@ -9,7 +9,7 @@ import time
 
 from fixture.api_host import start_api
 from fixture.radius_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, format_result, run_test
 from fixture.system import log_message, run_command, wait_until
 
 
@@ -34,4 +34,4 @@ def check_usage() -> tuple[bool, str]:
     )
 
 
-run_test(check_usage, Expected.FAILURE)
+run_test(check_usage)

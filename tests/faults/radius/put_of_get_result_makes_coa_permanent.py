@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""RADIUS-10, API-6: a CoA's rate ends with its session unless that setting is changed; a GET's result is a valid body.
+"""A CoA's rate ends with its session unless that setting is changed; a GET's result is a valid body.
 
 The account has 20 Mbit/s, and a CoA raises the session to 500. A client reads the subscriber, adds a label, and puts it
 back with If-Match. The session then ends, and RADIUS answers with 20 again. The control adds the label with PATCH.
@@ -7,7 +7,7 @@ back with If-Match. The session then ends, and RADIUS answers with 20 again. The
 
 from fixture.api_host import start_api
 from fixture.radius_group import FreeRadius, Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import poll_until, wait_until
 
 FARM = "/v1/subscribers/farm"
@@ -34,4 +34,4 @@ def check_coa_expiry() -> tuple[bool, str]:
     return compare_values({"down_mbps": 20.0}, {"down_mbps": billing.fetch_json("GET", FARM)["down_mbps"]})
 
 
-run_test(check_coa_expiry, Expected.FAILURE)
+run_test(check_coa_expiry)
