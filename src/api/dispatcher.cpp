@@ -76,7 +76,12 @@ ApiResponse route_request(ApiBackend& backend, const Caller& caller, const ApiRe
     if (methods.emplace_back(route.method) != (request.is_query() ? "GET" : request.method)) continue;
     const ApiCall call{backend, request, caller, *std::move(argument)};
     check_call(route, call);
-    return route.handle_call(call);
+    ApiResponse response = route.handle_call(call);
+    // A capture or a speed test has data from long after the token's first check.
+    if (route.role == ApiRole::support &&
+        backend.tokens.read_token(caller.token_name).revision != caller.token_revision)
+      throw ApiError(401, "the token is unknown or revoked");
+    return response;
   }
   if (methods.empty()) throw ApiError(404, "no such path; see /v1/openapi.json");
   const std::string allowed_methods = fmt::to_string(fmt::join(methods, ", "));

@@ -4,9 +4,11 @@
 #include <httplib.h>
 
 #include <filesystem>
+#include <future>
 #include <regex>
 
 #include "api/assets.h"
+#include "net/file_descriptor.h"
 
 namespace stackbond::ctl {
 namespace {
@@ -14,12 +16,29 @@ namespace {
 // Covers a speed test of eight channels.
 constexpr std::chrono::minutes relay_timeout{5};
 
+// The API host drops a change whose connection has ended, so that connection ends with the one of `request`.
+httplib::Result send_change(httplib::Client& client, const httplib::Request& relayed, const ApiRequest& request) {
+  constexpr Duration abandonment_poll_interval = 10ms;
+  if (request.is_abandoned()) return {nullptr, httplib::Error::Canceled};
+  std::mutex mutex;
+  FileDescriptor connection;
+  // Client::stop() would wait for the end of the TLS handshake.
+  client.set_socket_options([&](int descriptor) {
+    const std::lock_guard lock(mutex);
+    connection = FileDescriptor(check_system_call(dup(descriptor), "dup"));
+  });
+  std::future<httplib::Result> result = std::async(std::launch::async, [&] { return client.send(relayed); });
+  while (result.wait_for(abandonment_poll_interval) != std::future_status::ready) {
+    const std::lock_guard lock(mutex);
+    if (request.is_abandoned()) shutdown(connection.get(), SHUT_RDWR);
+  }
+  return result.get();
+}
+
 ApiResponse relay_request(const std::string& origin, const std::string& ca_file, const ApiRequest& request) {
   if (!request.headers.contains("authorization"))
     return make_error_response(401, "expected an API token as the password");
   if (std::optional<ApiResponse> asset = find_requested_asset(request)) return *std::move(asset);
-  if (!request.is_query() && request.is_abandoned())
-    return make_error_response(503, "the client has closed the connection");
   httplib::Client client(origin);
   if (!ca_file.empty()) client.set_ca_cert_path(ca_file);
   client.set_url_encode(false);
@@ -33,7 +52,7 @@ ApiResponse relay_request(const std::string& origin, const std::string& ca_file,
     if (request.headers.contains(name)) relayed.set_header(name, request.get_header(name));
   }
   relayed.set_header("x-forwarded-for", request.client_address.to_string());
-  const httplib::Result result = client.send(relayed);
+  const httplib::Result result = request.is_query() ? client.send(relayed) : send_change(client, relayed, request);
   if (!result) return make_error_response(502, fmt::format("no answer from {}: {}", origin, to_string(result.error())));
   ApiResponse response{static_cast<unsigned>(result->status), result->body, result->get_header_value("content-type")};
   for (const char* name :
