@@ -40,6 +40,6 @@ What remains cannot be decided by a server: a request that the network or a prox
 
 ## Cost
 
-- A command or request that changes nothing now writes one small key. See the figures below.
+- A command or request that changes nothing now writes one small key, and an import one for each unchanged row. The time that this takes was not measured.
 - A request that has waited for over 1 s gets 503 if its resource has changed meanwhile, although its client may still wait.
 - Programs of release 0.4.0 neither write nor check fences, so the guarantee begins when every API host and `stackbondctl` is upgraded.

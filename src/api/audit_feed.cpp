@@ -5,8 +5,6 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
-#include <set>
-
 #include "api/http_service.h"
 #include "ledger/keys.h"
 #include "operations/provisioning_commands.h"
@@ -59,17 +57,24 @@ int64_t AuditFeed::get_order(const KeyValue& entry) const {
 void AuditFeed::apply_update(const WatchUpdate& update) {
   if (update.is_snapshot) positions_.clear();
   is_loaded_ = true;
-  std::set<std::string> pruned_keys;
   for (const KeyValue& entry : update.entries) {
     std::string key = entry.key.substr(audit_prefix.size());
     if (entry.revision != 0) {
+      pruned_keys_.erase(key);
       positions_.emplace(get_order(entry), std::move(key));
     } else {
-      pruned_keys.insert(std::move(key));
+      pruned_keys_.insert(std::move(key));
     }
   }
-  if (!pruned_keys.empty())
-    absl::erase_if(positions_, [&](const auto& position) { return pruned_keys.contains(position.second); });
+  // A prune arrives in many updates, and each search reads all positions.
+  constexpr size_t max_positions_per_pruned_key = 16;
+  if (pruned_keys_.size() * max_positions_per_pruned_key >= positions_.size()) erase_pruned_positions();
+}
+
+void AuditFeed::erase_pruned_positions() {
+  if (pruned_keys_.empty()) return;
+  absl::erase_if(positions_, [this](const auto& position) { return pruned_keys_.contains(position.second); });
+  pruned_keys_.clear();
 }
 
 Json AuditFeed::list_events(const std::string& previous_id, size_t max_count) {
@@ -83,6 +88,7 @@ Json AuditFeed::list_events(const std::string& previous_id, size_t max_count) {
   const uint64_t cluster_id = context_->store.get_cluster_id();
   if (previous && previous->cluster_id != cluster_id)
     throw ApiError(410, "the ledger has been restored since this event_id; start again without `after`");
+  erase_pruned_positions();
   std::vector<std::string> keys;
   for (auto position = previous ? positions_.upper_bound(previous->position) : positions_.begin();
        position != positions_.end() && keys.size() < max_count; ++position)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <mutex>
 
@@ -26,6 +27,7 @@ class AuditFeed {
   // returns a negative number that rises with their time.
   [[nodiscard]] int64_t get_order(const KeyValue& entry) const;
   void apply_update(const WatchUpdate& update);
+  void erase_pruned_positions();
 
   std::function<std::unique_ptr<Context>()> create_context_;
   std::timed_mutex mutex_;
@@ -33,6 +35,8 @@ class AuditFeed {
   absl::btree_set<std::pair<int64_t, std::string>> positions_;
   // The revision at which the restore of this ledger ended, or 0.
   Revision restore_revision_ = 0;
+  // Deleted keys that `positions_` still has.
+  absl::flat_hash_set<std::string> pruned_keys_;
   bool is_loaded_ = false;
   std::unique_ptr<Context> context_;
 };

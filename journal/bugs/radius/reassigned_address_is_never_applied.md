@@ -7,7 +7,7 @@ resumption never apply. `radius errors` lists the conflict, and `subscriber set 
 
 **Cause.** A subscriber keeps its address whatever RADIUS has said since, and an answer with any conflict raises no service.
 
-**Not fixed.** Two fixes were weighed on paper, and neither was built.
+**Not fixed.** Two fixes were considered, and neither was built.
 - To apply the rest of the answer contradicts the promise that an unusable value never raises the service, which `AuthorizationTest.AnAnswerThatIsNotUnderstoodOnlyLowersTheRate` checks for this very conflict.
 - To move the holder needs a record of the address that its own answer has named, which is not stored after a conflict. For a rejected holder it would also let a mistyped account take
   the fixed address of a customer who is only late with a payment. That record, and a move only on its evidence, is the next thing to try.
