@@ -13,6 +13,8 @@ for path in etc usr var; do
   mount -t overlay overlay -o "lowerdir=/$path,upperdir=$layers/$path,workdir=$layers/$path.work" "/$path"
 done
 for path in /run /dev/net /var/lib/apt/lists; do mount -t tmpfs -o mode=755 empty "$path"; done
+# faketime names its semaphores by process id, which is unique only within this host.
+mount -t tmpfs shared_memory /dev/shm
 mknod --mode=666 /dev/net/tun c 10 200
 rm -rf /var/lib/man-db/auto-update /etc/stackbond /var/lib/stackbond-*
 install "$(dirname "$0")/fake_systemctl.py" /usr/local/bin/systemctl
