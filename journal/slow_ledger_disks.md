@@ -60,3 +60,30 @@ machine, so only the large differences mean anything. The throttled disks were n
 | 10,000, etcd's default | 1,204 / 1,791 ms |
 
 The default would bring back etcd 3.4's copy of a large buffer for every request (journal/ledger.md).
+
+## One slow or hung disk among fast ones
+
+A member answers the local probe (`MemberList`) without its disk, and each successful commit postponed the one linearizable probe in 3 s.
+So a busy client never left a slow follower, and any client needed up to 3 s to leave a hung one
+([the bug](bugs/ledger_members/slow_member_disk_stalls_group.md)).
+
+| Option | Verdict |
+|---|---|
+| Compare the members when a commit is late. | Not built. A client that only watches would still get its changes 3 s late. |
+| Make every probe linearizable. | Not built, although it deletes a mechanism. A probe that fails stops the commits, and linearizable ones fail at every election and on uniformly slow disks (see above). |
+| Compare the revisions in two members' `Status`. | Not built. It needs two calls per probe as well, and a second rule for moving. |
+| Send a linearizable read beside each probe while the watches are silent for 100 ms. Only its comparison with the other members counts, not its failure. | Chosen. A busy member's watches are not silent, so a burst adds few reads. |
+
+`ledger_benchmark --members 3 --subscribers 30000` on three CPUs of a busy machine, twice each in turn, with 24 clients:
+
+| Client | etcd, idle | Clients, idle | etcd at 100 commits/s | Snapshots in the bursts |
+|---|---|---|---|---|
+| Before | 0.158, 0.172 cores | 0.050, 0.059 | 0.85, 0.83 | 0 |
+| After | 0.215, 0.208 cores | 0.075, 0.067 | 0.96, 0.97 | 0 |
+
+The highest commit rate was 9,900 and 14,800 a second before, and 10,600 and 14,400 after, so that machine could show no difference.
+
+No choice of a member helps against a slow leader. Each supervisor already writes its disk version five times a second, and now
+publishes how long that takes. A leader whose last two writes took 200 ms each, or 100 ms per `fsync`, calls `MoveLeader` if a quorum
+of voters is at least twice as fast. Judging by the commits' latency instead would pass the leadership around when all disks are slow.
+etcd without `stackbond-ledger`, as in the lab, keeps a slow leader.

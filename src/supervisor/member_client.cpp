@@ -167,6 +167,18 @@ void MemberClient::store_disk_state(const std::string& endpoint, const DiskState
   connections_->call_members<etcd_cluster::Empty>({endpoint}, Port::client, "/etcdserverpb.KV/Put", request, timeout);
 }
 
+bool MemberClient::transfer_leadership(const std::string& endpoint, const std::string& target_endpoint,
+                                       Duration timeout) {
+  auto statuses = connections_->call_members<etcd_cluster::StatusResponse>(
+      {endpoint, target_endpoint}, Port::client, "/etcdserverpb.Maintenance/Status", etcd_cluster::Empty(), timeout);
+  if (statuses.size() < 2 || statuses[endpoint].leader_id() != statuses[endpoint].header().member_id()) return false;
+  etcd_cluster::MemberRequest request;
+  request.set_id(statuses[target_endpoint].header().member_id());
+  const auto responses = connections_->call_members<etcd_cluster::Empty>(
+      {endpoint}, Port::client, "/etcdserverpb.Maintenance/MoveLeader", request, timeout);
+  return !responses.empty();
+}
+
 bool MemberClient::has_quorum() { return find_quorum(connections_->get_endpoints()); }
 
 bool MemberClient::find_quorum(const std::vector<std::string>& endpoints) {

@@ -45,6 +45,10 @@ class MemberClient {
   // Stores `state` through the member at `endpoint`, for the clients' DiskWitness. A failure is ignored.
   void store_disk_state(const std::string& endpoint, const DiskState& state, Duration timeout);
 
+  // Asks the member at `endpoint` to make that at `target_endpoint` the leader. Returns false if it is not the leader
+  // itself, or if a call fails or exceeds `timeout`.
+  bool transfer_leadership(const std::string& endpoint, const std::string& target_endpoint, Duration timeout);
+
   // These need a quorum, and throw std::runtime_error without one.
 
   // For a `prefix` with few keys.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <list>
 #include <map>
 #include <thread>
 
@@ -118,6 +119,48 @@ TEST_F(SlowMemberTest, TakesTheResultOfACallThatItHasAlreadyRepeated) {
   EXPECT_TRUE(results_.front().is_applied);
   store_.run_until([] { return false; }, 100ms);
   EXPECT_EQ(results_.size(), 1);
+}
+
+// Each client selects a random member. One whose disk hangs still answers local probes, so without the reads that
+// accompany them a client would stay until its first linearizable probe, 3 s after its start.
+TEST(HungDiskTest, ClientsLeaveAFollowerThatAppliesNothing) {
+  struct Client {
+    explicit Client(const EtcdOptions& options) : store(options) {}
+
+    EtcdStore store;
+    std::optional<size_t> change_count;
+    bool has_committed = false;
+  };
+  constexpr size_t client_count = 16;
+  LocalCluster cluster(3);
+  for (size_t index = 0; index < 3; ++index) {
+    EtcdStore store(cluster.get_member_options(index));
+    ASSERT_TRUE(LedgerClient(store, 30s).read_prefix("/").empty());
+  }
+  cluster.block_disk((cluster.find_leader() + 1) % 3);
+  std::list<Client> clients;
+  for (size_t index = 0; index < client_count; ++index) {
+    Client& client = clients.emplace_back(cluster.get_options());
+    client.store.start_watch("/watched", [&client](const WatchUpdate& update) {
+      client.change_count = client.change_count.value_or(0) + update.entries.size();
+    });
+  }
+  for (Client& client : clients) ASSERT_TRUE(client.store.run_until([&] { return !!client.change_count; }, 30s));
+
+  // Every second client only watches.
+  size_t index = 0;
+  for (Client& client : clients) {
+    const std::string key = "/watched" + std::to_string(index);
+    client.has_committed = index++ % 2 == 0;
+    if (client.has_committed) continue;
+    client.store.commit_transaction({{{key, 0}}, {{key, "1"}}},
+                                    [&client](const TransactionResult& /*result*/) { client.has_committed = true; });
+  }
+  const TimePoint deadline = read_monotonic_clock() + 2500ms;
+  for (Client& client : clients) {
+    EXPECT_TRUE(client.store.run_until([&] { return client.has_committed && client.change_count == client_count / 2; },
+                                       deadline - read_monotonic_clock()));
+  }
 }
 
 }  // namespace

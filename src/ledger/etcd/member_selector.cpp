@@ -24,6 +24,17 @@ constexpr Duration probe_timeout = 1s;
 constexpr Duration connect_timeout = probe_timeout + 500ms;
 constexpr Duration quorum_timeout = 1s;
 
+template <typename Handler>
+CallHandle start_linearizable_read(RpcLoop& loop, const Channel& channel, Handler handle_response) {
+  etcdserverpb::RangeRequest request;
+  request.set_key(std::string(ledger_prefix));
+  return loop.start_call<etcdserverpb::RangeResponse>(channel, "/etcdserverpb.KV/Range", request, handle_response);
+}
+
+TimePoint compute_takeover_time(TimePoint request_time, TimePoint response_time) {
+  return response_time + takeover_delay + 2 * (response_time - request_time);
+}
+
 }  // namespace
 
 MemberSelector::MemberSelector(RpcLoop& loop, const EtcdOptions& options, ErrorHandler handle_error)
@@ -39,7 +50,8 @@ MemberSelector::MemberSelector(RpcLoop& loop, const EtcdOptions& options, ErrorH
 }
 
 TimePoint MemberSelector::poll(TimePoint now) {
-  const TimePoint deadline = is_healthy_ ? poll_selected_member(now) : poll_all_members(now);
+  TimePoint deadline = is_healthy_ ? poll_selected_member(now) : poll_all_members(now);
+  if (is_healthy_) deadline = std::min(deadline, poll_reads(now));
   return has_quorum(now) ? std::min(deadline, last_quorum_time_ + quorum_timeout) : deadline;
 }
 
@@ -59,7 +71,13 @@ TimePoint MemberSelector::poll_selected_member(TimePoint now) {
   if (!member.probe) {
     const TimePoint probe_time = needs_leader_check_ ? now : next_probe_time_;
     if (now < probe_time) return probe_time;
-    start_probe(selected_index_, now >= last_linearizable_time_ + linearizable_probe_interval, now);
+    const bool is_linearizable = now >= last_linearizable_time_ + linearizable_probe_interval;
+    start_probe(selected_index_, is_linearizable, now);
+    if (!is_linearizable && !member.read && members_.size() > 1 && now >= last_watch_event_time_ + suspicion_delay) {
+      start_read(selected_index_, now);
+      comparison_time_ = now + suspicion_delay;
+      read_expiry_time_ = now + probe_timeout;
+    }
     needs_leader_check_ = false;
   }
   if (now < member.probe_start_time + suspicion_delay) return member.probe_start_time + suspicion_delay;
@@ -83,14 +101,7 @@ TimePoint MemberSelector::poll_all_members(TimePoint now) {
     }
     const bool has_answered = member.takeover_time != no_deadline;
     if (!has_answered && !member.probe && now >= member.backoff.get_retry_time()) {
-      // gRPC's own reconnection waits for a time of the wall clock, which may have been set back.
-      if (member.channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) {
-        if (member.is_connect_hanging) {
-          grpc::experimental::ChannelResetConnectionBackoff(member.channel.get());
-        } else {
-          member.channel = create_member_channel(member.endpoint);
-        }
-      }
+      reconnect_failed_channel(member);
       start_probe(index, true, now);
     }
     deadline = std::min(deadline, has_answered   ? member.takeover_time
@@ -98,6 +109,32 @@ TimePoint MemberSelector::poll_all_members(TimePoint now) {
                                                  : member.backoff.get_retry_time());
   }
   return deadline;
+}
+
+TimePoint MemberSelector::poll_reads(TimePoint now) {
+  if (now >= read_expiry_time_) cancel_reads();
+  if (now >= comparison_time_) {
+    comparison_time_ = no_deadline;
+    for (size_t index = 0; index < members_.size(); ++index) {
+      if (index == selected_index_) continue;
+      reconnect_failed_channel(members_[index]);
+      start_read(index, now);
+    }
+  }
+  const TimePoint takeover_time = std::ranges::min_element(members_, {}, &Member::takeover_time)->takeover_time;
+  if (now < takeover_time) return std::min({takeover_time, comparison_time_, read_expiry_time_});
+  select_member(choose_replacement());
+  return now;
+}
+
+// gRPC's own reconnection waits for a time of the wall clock, which may have been set back.
+void MemberSelector::reconnect_failed_channel(Member& member) {
+  if (member.channel->GetState(false) != GRPC_CHANNEL_TRANSIENT_FAILURE) return;
+  if (member.is_connect_hanging) {
+    grpc::experimental::ChannelResetConnectionBackoff(member.channel.get());
+  } else {
+    member.channel = create_member_channel(member.endpoint);
+  }
 }
 
 // A hanging attempt outlasts its probe, so a channel that fails a probe has no attempt in progress.
@@ -112,10 +149,7 @@ void MemberSelector::start_probe(size_t index, bool is_linearizable, TimePoint n
   Member& member = members_[index];
   member.probe_start_time = now;
   if (is_linearizable) {
-    etcdserverpb::RangeRequest request;
-    request.set_key(std::string(ledger_prefix));
-    member.probe = loop_.start_call<etcdserverpb::RangeResponse>(member.channel, "/etcdserverpb.KV/Range", request,
-                                                                 handle_response);
+    member.probe = start_linearizable_read(loop_, member.channel, handle_response);
   } else {
     member.probe = loop_.start_call<etcdserverpb::MemberListResponse>(
         member.channel, "/etcdserverpb.Cluster/MemberList", etcdserverpb::MemberListRequest(), handle_response);
@@ -137,12 +171,31 @@ void MemberSelector::handle_probe_response(size_t index, bool is_linearizable, c
   member.backoff.record_success();
   record_response(header, is_linearizable);
   if (index != selected_index_) {
-    member.takeover_time = now + takeover_delay + 2 * (now - member.probe_start_time);
+    member.takeover_time = compute_takeover_time(member.probe_start_time, now);
     return;
   }
   next_probe_time_ = now + get_time_until_multiple(probe_interval_);
   // A local probe that was merely late clears the suspicion. After a failure, the next probe is linearizable.
   if (!is_healthy_ && (is_linearizable || !had_failed)) select_member(index);
+}
+
+void MemberSelector::start_read(size_t index, TimePoint now) {
+  const auto handle_response = [this, index, now](const grpc::Status& status, const auto& response) {
+    if (!is_healthy_) return;
+    const bool is_success = status.ok() && response.header().cluster_id() == cluster_id_;
+    if (is_success) record_response(response.header(), /*is_linearizable=*/true);
+    if (index == selected_index_) return cancel_reads();
+    if (is_success) members_[index].takeover_time = compute_takeover_time(now, read_monotonic_clock());
+  };
+  members_[index].read = start_linearizable_read(loop_, members_[index].channel, handle_response);
+}
+
+void MemberSelector::cancel_reads() {
+  for (Member& member : members_) {
+    member.read.reset();
+    member.takeover_time = no_deadline;
+  }
+  comparison_time_ = read_expiry_time_ = no_deadline;
 }
 
 void MemberSelector::handle_member_failure(size_t index, const std::string& cause) {
@@ -180,8 +233,8 @@ void MemberSelector::select_member(size_t index) {
     member.probe.reset();
     member.backoff = {};
     member.is_connect_hanging = false;
-    member.takeover_time = no_deadline;
   }
+  cancel_reads();
   selected_index_ = index;
   channel_ = members_[index].channel;
   next_probe_time_ = read_monotonic_clock() + probe_interval_;

@@ -16,6 +16,8 @@ namespace stackbond::etcd {
 // Chooses the member that receives all requests, and probes it, because a paused or partitioned member gives no error.
 // A late probe alone changes nothing: the selection moves only to a member that answers while the selected one does
 // not. Slowness of the whole cluster therefore causes no reconnections. See journal/ledger.md.
+// A member whose disk is slow or hangs still answers local probes. While its watches are silent, a linearizable read
+// therefore accompanies each probe. That read can move the selection by the same rule, but its failure means nothing.
 class MemberSelector {
  public:
   using ErrorHandler = std::function<void(std::string)>;
@@ -44,6 +46,8 @@ class MemberSelector {
   // Callers report the outcome of each linearizable request on get_channel().
   void report_success(const etcdserverpb::ResponseHeader& header);
   void report_failure(const grpc::Status& status);
+  // A watch on get_channel() has delivered a change, so the member applies the log.
+  void report_watch_event(TimePoint now) { last_watch_event_time_ = now; }
   // Requests a probe at once, which updates get_term().
   void request_leader_check() { needs_leader_check_ = true; }
 
@@ -53,6 +57,7 @@ class MemberSelector {
     Channel channel;
     CallHandle probe;
     TimePoint probe_start_time;
+    CallHandle read;
     Backoff backoff;
     // A connection attempt has hung. Destroying the channel could leak its socket, so it reconnects by itself.
     bool is_connect_hanging = false;
@@ -62,10 +67,14 @@ class MemberSelector {
 
   TimePoint poll_selected_member(TimePoint now);
   TimePoint poll_all_members(TimePoint now);
+  TimePoint poll_reads(TimePoint now);
+  void reconnect_failed_channel(Member& member);
   [[nodiscard]] Channel create_member_channel(const std::string& endpoint) const;
   void start_probe(size_t index, bool is_linearizable, TimePoint now);
   void handle_probe_response(size_t index, bool is_linearizable, const grpc::Status& status,
                              const etcdserverpb::ResponseHeader& header);
+  void start_read(size_t index, TimePoint now);
+  void cancel_reads();
   void handle_member_failure(size_t index, const std::string& cause);
   void record_response(const etcdserverpb::ResponseHeader& header, bool is_linearizable);
   size_t choose_replacement();
@@ -85,6 +94,10 @@ class MemberSelector {
   TimePoint next_probe_time_ = distant_past;
   TimePoint last_quorum_time_ = distant_past;
   TimePoint last_linearizable_time_ = distant_past;
+  TimePoint last_watch_event_time_ = distant_past;
+  // While the selected member's read is pending: when the other members get one too, and when all are cancelled.
+  TimePoint comparison_time_ = no_deadline;
+  TimePoint read_expiry_time_ = no_deadline;
   bool needs_leader_check_ = false;
   uint64_t cluster_id_ = 0;
   bool is_cluster_replaced_ = false;

@@ -107,6 +107,7 @@ void WatchSet::handle_response(etcdserverpb::WatchResponse& response) {
     return subscribe_watch(watch_id);
   }
   backoff_.record_success();
+  if (!response.events().empty()) selector_.report_watch_event(read_monotonic_clock());
   if (response.created() && watch.revision == 0) snapshot_reader_.request_snapshot(watch.subscription_id, watch.prefix);
   std::ranges::move(*response.mutable_events(), std::back_inserter(watch.pending_events));
   if (watch.revision != 0) report_events(watch_id, watch);

@@ -12,6 +12,7 @@
 #include "supervisor/daemon/member_disk.h"
 #include "supervisor/daemon/supervisor_service.h"
 #include "supervisor/daemon/usage_store.h"
+#include "supervisor/disk_comparison.h"
 #include "supervisor/member_client.h"
 #include "supervisor/member_files.h"
 #include "supervisor/start_decision.h"
@@ -116,7 +117,9 @@ class Supervisor {
     if (etcd_) {
       record_peer_disks(state_, evidence.peers);
       ++(*state_.mutable_disk_versions())[config_.endpoint];
+      const TimePoint write_time = read_monotonic_clock();
       disk_.write_state(state_);
+      disk_comparison_.record_write(read_monotonic_clock() - write_time);
       if (etcd_->get_phase() == OPEN) check_database(evidence);
       if (etcd_ && etcd_->get_client_port() != get_client_port()) start_etcd();
     }
@@ -126,8 +129,20 @@ class Supervisor {
       set_activity("starting", "etcd runs");
     usage_store_.poll(read_monotonic_clock());
     if (activity_ != "voter") promote_member();
-    if (activity_ == "voter") store_disk_state();
+    if (activity_ == "voter") {
+      transfer_slow_leadership();
+      store_disk_state();
+    }
     stop_hung_etcd();
+  }
+
+  // Every commit waits for the leader's disk, but for no follower's beyond a quorum.
+  void transfer_slow_leadership() {
+    const std::optional<std::string> endpoint = disk_comparison_.find_faster_leader(get_member_count());
+    if (endpoint && client_.transfer_leadership(config_.endpoint, *endpoint, peer_query_timeout)) {
+      spdlog::warn("the disk is slow, so another member now leads: write_duration_ms={} leader={}",
+                   disk_comparison_.get_write_duration_ms(), *endpoint);
+    }
   }
 
   void stop_hung_etcd() {
@@ -142,6 +157,7 @@ class Supervisor {
 
   Evidence collect_evidence() {
     const auto statuses = client_.call_supervisors({}, peer_query_timeout);
+    disk_comparison_.record_statuses(statuses);
     const std::lock_guard lock(mutex_);
     Evidence evidence = received_evidence_;
     received_evidence_.is_start_forced = false;
@@ -433,6 +449,7 @@ class Supervisor {
     }
     status.set_saved_key_count(ledger_saver_.get_progress_count());
     status.set_zone(config_.zone);
+    status.set_write_duration_ms(disk_comparison_.get_write_duration_ms());
     status.set_database_size(disk_.get_database_size());
     return status;
   }
@@ -441,6 +458,7 @@ class Supervisor {
   MemberDisk disk_;
   DiskState state_;
   MemberClient client_;
+  DiskComparison disk_comparison_;
   DatabaseMonitor database_monitor_;
   LedgerSaver ledger_saver_;
   UsageStore usage_store_;

@@ -127,6 +127,17 @@ void LocalCluster::resume_member(size_t index) {
   kill(process_ids_[index], SIGCONT);
 }
 
+void LocalCluster::block_disk(size_t index) {
+  tracer_ids_.push_back(
+      spawn_process({"strace", "--follow-forks", "--trace=fsync,fdatasync", "--signal=none",
+                     "--inject=fsync,fdatasync:delay_enter=60s", fmt::format("--attach={}", process_ids_[index])},
+                    directory_ / "strace.log"));
+  const CommandResult result = run_shell_command(
+      fmt::format("timeout 30 sh -c 'while grep -q TracerPid:.0 /proc/{}/task/*/status; do sleep 0.01; done'",
+                  process_ids_[index]));
+  if (result.exit_status != 0) throw std::runtime_error("strace did not attach to etcd; it must be installed");
+}
+
 CommandResult LocalCluster::run_etcdctl(size_t index, const std::string& arguments) const {
   const std::string tls_flags = options_.ca_file.empty()
                                     ? ""
@@ -153,6 +164,10 @@ std::string LocalCluster::get_client_url(size_t index) const {
 }
 
 void LocalCluster::stop_cluster() {
+  for (const pid_t tracer_id : tracer_ids_) {
+    kill(tracer_id, SIGKILL);
+    waitpid(tracer_id, nullptr, 0);
+  }
   for (size_t index = 0; index < process_ids_.size(); ++index) kill_member(index);
   std::filesystem::remove_all(directory_);
 }

@@ -38,6 +38,8 @@ class LocalCluster {
   void kill_member(size_t index);
   void pause_member(size_t index);
   void resume_member(size_t index);
+  // From its return, each fsync of the member takes a minute. It lasts until this object ends.
+  void block_disk(size_t index);
   [[nodiscard]] CommandResult run_etcdctl(size_t index, const std::string& arguments) const;
 
  private:
@@ -49,6 +51,7 @@ class LocalCluster {
   EtcdOptions options_;
   // 0 for a member that is not running.
   std::vector<pid_t> process_ids_;
+  std::vector<pid_t> tracer_ids_;
 };
 
 }  // namespace stackbond
