@@ -275,7 +275,7 @@ struct ShardObserved {
 inline constexpr Duration min_link_detection_time = 50ms;
 
 // From the event's time until `end`, a link from the core to this gateway dropped some or all packets. The faults of
-// the scenario have no such event. Without a gateway, a router had no route for a prefix.
+// the scenario have no such event.
 struct CoreLinkFailed {
   Duration end{};
   GatewayId gateway{};

@@ -60,13 +60,7 @@ CoreDelivery CoreModel::route_packet(ByteView packet) {
                         std::ranges::count(disturbances_, DisturbanceKind::flow_rehash, &Disturbance::kind);
   for (size_t offset = 0; offset < routers_.size(); ++offset) {
     const size_t router_index = (hash + offset) % routers_.size();
-    if (!is_router_running(router_index)) continue;
-    const CoreDelivery delivery = forward_packet(router_index, packet);
-    if (delivery.gateway_index) return delivery;
-    const IpAddress destination = read_ip_destination(packet).value();
-    Table& table = routers_[router_index].tables[to_underlying(get_route_family(destination))];
-    if (!table.pending_updates.empty()) table.unrouted_packets.emplace_back(events_.get_time(), destination);
-    return delivery;
+    if (is_router_running(router_index)) return forward_packet(router_index, packet);
   }
   return forward_packet(0, packet);
 }
@@ -224,31 +218,19 @@ Duration CoreModel::find_route_delay(size_t router_index, RouteFamily family, si
 }
 
 void CoreModel::apply_updates(size_t router_index, RouteFamily family) {
-  auto& [routes, updates, unrouted_packets] = routers_[router_index].tables[to_underlying(family)];
-  if (updates.empty()) return;
-  TimePoint arrival_time = distant_past;
+  auto& [routes, updates] = routers_[router_index].tables[to_underlying(family)];
   for (auto entry = updates.begin(); entry != updates.end();) {
     if (events_.get_time() - entry->first <
         find_route_delay(router_index, family, entry->second.next_hop.gateway_index)) {
       ++entry;
       continue;
     }
-    arrival_time = std::max(arrival_time, entry->first);
     const Announcement update = std::move(entry->second);
     entry = updates.erase(entry);
     routes.set_routes(update.next_hop, update.routes);
     spdlog::debug("router-{} applies {} routes of gateway-{} through router-{}: preferred_count={} backup_count={}",
                   router_index, get_name(family), update.next_hop.gateway_index, update.next_hop.router_index,
                   update.routes.preferred.size(), update.routes.backup.size());
-  }
-  const TimePoint now = events_.get_time();
-  std::erase_if(unrouted_packets, [&](const auto& entry) { return now - entry.first >= min_link_detection_time; });
-  for (const auto& [prefix, start_time] : routes.take_ended_gaps(now)) {
-    if (now - start_time >= min_link_detection_time || arrival_time > start_time) continue;
-    for (const auto& [time, destination] : unrouted_packets) {
-      if (time >= start_time && RouteTable::make_prefix_key(destination, prefix.first) == prefix)
-        route_flap_drop_times_.push_back(time);
-    }
   }
 }
 

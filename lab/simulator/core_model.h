@@ -33,9 +33,6 @@ class CoreModel final : public CoreUplink {
   [[nodiscard]] std::optional<size_t> find_gateway(size_t router_index, const IpAddress& address) const;
   // Returns whether the gateway has a link to a working router, and no blackhole.
   [[nodiscard]] bool is_connected(size_t gateway_index) const;
-  // Returns when a late router dropped a subscriber's packet, because it lacked the packet's prefix for under
-  // min_link_detection_time, although it had received the announcement before that time began.
-  [[nodiscard]] const std::vector<TimePoint>& get_route_flap_drop_times() const { return route_flap_drop_times_; }
 
   [[nodiscard]] uint32_t get_router_count() const override { return static_cast<uint32_t>(routers_.size()); }
   [[nodiscard]] IpAddress get_link_address(size_t gateway_index, size_t router_index,
@@ -63,8 +60,6 @@ class CoreModel final : public CoreUplink {
     RouteTable routes;
     // With their arrival times, in order.
     std::deque<std::pair<TimePoint, Announcement>> pending_updates;
-    // The times and destinations of the recent packets without a route.
-    std::deque<std::pair<TimePoint, IpAddress>> unrouted_packets;
   };
 
   struct Router {
@@ -99,7 +94,6 @@ class CoreModel final : public CoreUplink {
   // By gateway index: when its uplink_failure began.
   std::map<size_t, TimePoint> uplink_failure_times_;
   TimePoint fault_change_time_;
-  std::vector<TimePoint> route_flap_drop_times_;
 };
 
 }  // namespace stackbond::lab

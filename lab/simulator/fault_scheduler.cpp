@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "lab/checker/excuses.h"
 #include "ledger/keys.h"
 
 namespace stackbond::lab {
@@ -95,30 +94,6 @@ void FaultScheduler::record_faults(std::span<const DeploymentState> states, Even
     const Disturbance& disturbance = plan_.disturbances[index];
     record_disturbance(disturbance, {start, disturbance.start + disturbance.duration}, sink);
   }
-  for (const TimePoint time : group_.core.get_route_flap_drop_times())
-    sink.record_event({time - origin_, 0, CoreLinkFailed{time - origin_}});
-}
-
-// No probe can find a dead hash bucket while its whole path is down. Returns the parts of `interval` in which that is
-// so, if the rest is too short for a detection.
-std::vector<Interval> FaultScheduler::find_masked_parts(const Disturbance& disturbance, Interval interval) const {
-  const CoreScope& scope = disturbance.core_scope;
-  if (scope.bucket_count == 1) return {};
-  std::vector<Interval> path_failures;
-  for (const auto& [index, start] : start_times_) {
-    const Disturbance& other = plan_.disturbances[index];
-    const CoreScope& other_scope = other.core_scope;
-    const bool cuts_link = other.kind >= DisturbanceKind::core_link_failure && other.host == disturbance.host &&
-                           other_scope.bucket_count == 1 && (!other_scope.family || other_scope.family == scope.family);
-    const bool has_router =
-        !other_scope.router_index || other_scope.router_index == scope.router_index || plan_.router_count == 1;
-    if ((cuts_link || other.kind == DisturbanceKind::router_failure) && has_router)
-      path_failures.push_back({start, other.start + other.duration});
-  }
-  const std::vector<Interval> parts = split_interval(interval, std::move(path_failures));
-  Duration duration{};
-  for (const Interval& part : parts) duration += part.get_length();
-  return duration < scope.get_detection_time() ? split_interval(interval, parts) : std::vector<Interval>();
 }
 
 void FaultScheduler::record_disturbance(const Disturbance& disturbance, Interval interval, EventSink& sink) const {
@@ -138,12 +113,9 @@ void FaultScheduler::record_disturbance(const Disturbance& disturbance, Interval
     sink.record_event({interval.begin, 0,
                        GatewayFaulted{interval.end, gateway_id, static_cast<uint8_t>(kind == process_kill),
                                       static_cast<uint8_t>(kind == thread_pause)}});
-    if (!disturbance.is_core_fault() || disturbance.core_scope.direction == FaultDirection::outbound) continue;
-    const std::vector<Interval> masked_parts = find_masked_parts(disturbance, interval);
-    for (const Interval& part : masked_parts) sink.record_event({part.begin, 0, CoreLinkFailed{part.end, gateway_id}});
-    for (const Interval& part : split_interval(interval, masked_parts)) {
+    if (disturbance.is_core_fault() && disturbance.core_scope.direction != FaultDirection::outbound) {
       sink.record_event(
-          {part.begin, 0, CoreLinkFailed{part.end, gateway_id, disturbance.core_scope.get_detection_time()}});
+          {interval.begin, 0, CoreLinkFailed{interval.end, gateway_id, disturbance.core_scope.get_detection_time()}});
     }
   }
 }

@@ -25,7 +25,6 @@ class FaultScheduler {
  private:
   void record_disturbance(const Disturbance& disturbance, Interval interval, EventSink& sink) const;
   void schedule_disturbance(size_t index);
-  [[nodiscard]] std::vector<Interval> find_masked_parts(const Disturbance& disturbance, Interval interval) const;
   void start_fault(size_t fault_index);
   [[nodiscard]] std::vector<ServerCandidate> collect_candidates() const;
   [[nodiscard]] FaultEffects combine_effects() const;

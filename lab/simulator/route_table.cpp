@@ -29,7 +29,6 @@ void RouteTable::set_routes(const NextHop& next_hop, const GatewayRoutes& routes
       *old_route = node.mapped();
     } else {
       candidates.erase(old_route);
-      if (candidates.empty()) gap_start_times_.try_emplace(key, no_deadline);
     }
   }
   std::erase_if(routes_, [](const auto& entry) { return entry.second.empty(); });
@@ -37,16 +36,6 @@ void RouteTable::set_routes(const NextHop& next_hop, const GatewayRoutes& routes
     routes_[key].push_back(route);
     prefix_lengths_.insert(key.first);
   }
-}
-
-std::vector<std::pair<RouteTable::PrefixKey, TimePoint>> RouteTable::take_ended_gaps(TimePoint time) {
-  std::vector<std::pair<PrefixKey, TimePoint>> gaps;
-  for (auto& [key, start_time] : gap_start_times_) {
-    start_time = std::min(start_time, time);
-    if (routes_.contains(key) && start_time < time) gaps.emplace_back(key, start_time);
-  }
-  std::erase_if(gap_start_times_, [this](const auto& entry) { return routes_.contains(entry.first); });
-  return gaps;
 }
 
 std::optional<RouteTable::NextHop> RouteTable::find_next_hop(const IpAddress& address) const {

@@ -28,17 +28,10 @@ class RouteTable {
     friend bool operator==(const NextHop&, const NextHop&) = default;
   };
 
-  // The prefix length, and the address without its host bits.
-  using PrefixKey = std::pair<uint8_t, IpAddress>;
-
-  static PrefixKey make_prefix_key(IpAddress address, uint8_t length);
-
   RouteTable(size_t router_index, RouteFamily family) : router_index_(router_index), family_(family) {}
 
   // Replaces all routes of the gateway of `next_hop`, and ignores those of the other family.
   void set_routes(const NextHop& next_hop, const GatewayRoutes& routes);
-  // Call it after the changes of `time`. Returns each prefix that has a route again, and since when it had none.
-  std::vector<std::pair<PrefixKey, TimePoint>> take_ended_gaps(TimePoint time);
   // Matches the longest prefix.
   [[nodiscard]] std::optional<NextHop> find_next_hop(const IpAddress& address) const;
 
@@ -48,13 +41,15 @@ class RouteTable {
     bool is_preferred = false;
     uint32_t takeover_number = 0;
   };
+  // The prefix length, and the address without its host bits.
+  using PrefixKey = std::pair<uint8_t, IpAddress>;
+
+  static PrefixKey make_prefix_key(IpAddress address, uint8_t length);
 
   size_t router_index_;
   RouteFamily family_;
   // The oldest route of a prefix is first. No vector is empty.
   std::map<PrefixKey, std::vector<Route>> routes_;
-  // The prefixes that have lost their last route, each with that time once take_ended_gaps() has seen it.
-  std::map<PrefixKey, TimePoint> gap_start_times_;
   std::set<uint8_t, std::greater<>> prefix_lengths_;
 };
 

@@ -53,6 +53,13 @@ file(GLOB isolated_standby_files CONFIGURE_DEPENDS failing_plans/isolated_standb
 add_test(NAME Simulator.IsolatedStandbyLosesCounts COMMAND stackbond-lab simulate-plan --count 2 ${isolated_standby_files})
 set_tests_properties(Simulator.IsolatedStandbyLosesCounts PROPERTIES LABELS simulator
   PASS_REGULAR_EXPRESSION "FAILED with uncounted_loss=")
+# Known issues that show with some of the seeds.
+foreach(name late_router_lacks_route_briefly dead_hash_bucket_ends_after_router_returns)
+  add_test(NAME Simulator.LosesUncountedPackets/${name}
+    COMMAND stackbond-lab simulate-plan --count 32 --jobs 4 ${CMAKE_CURRENT_SOURCE_DIR}/failing_plans/${name}.json)
+  set_tests_properties(Simulator.LosesUncountedPackets/${name} PROPERTIES LABELS simulator PROCESSORS 4
+    PASS_REGULAR_EXPRESSION "FAILED with uncounted_loss=" FAIL_REGULAR_EXPRESSION "uncounted_loss=[0-9][0-9]")
+endforeach()
 # Its stopping holder is far from the standby and from the ledger's leader.
 add_test(NAME Simulator.HandsOverBetweenDistantZones
   COMMAND stackbond-lab simulate-random --plans zones --seed 3300009579)
