@@ -249,6 +249,7 @@ TEST_F(InitTest, RoutersWithACoreSessionPassOnNoDefaultRouteOfTheKernel) {
               AllOf(HasSubstr("neighbor 172.16.1.1 remote-as 64602"), Not(HasSubstr("redistribute"))));
   for (const auto& row : std::vector<std::array<std::string, 3>>{
            {"core_as = 64602", "", "core_as"},
+           {"64602", "64602\nbfd_interval_ms = 0", "core_address needs BFD"},
            {"64602", "64601", "expected another number than router_as and host_as"},
            {", '172.16.2.1'", "", "expected one for each router_address: 2, got 1"},
            {"172.16.2.1", "172.16.2.2", "172.16.2.2 is router_uplink_address too"},

@@ -21,3 +21,10 @@ knew of the fault.
 **Tests.** `dead_core_link_keeps_default_route`, with BIRD and FRR, and `InitTest.RoutersWithACoreSessionPassOnNoDefaultRouteOfTheKernel`.
 
 **Cost.** A plan for two zones needs five more keys; the changelog has the step.
+
+**Two holes in the first fix,** which a further tester found:
+
+- With `bfd_interval_ms = 0`, nothing ended BIRD's default route. `init` now refuses a core session without BFD.
+- A restart of FRR removed the router's only default route before the gateways had left it, and about 70 of 20,000 packets were acknowledged and lost.
+  The service's drop-in now puts a route through the core into the kernel's last table. `frr_restart_loses_acknowledged_packets` shows it. A router with
+  BIRD keeps its static default route for that.

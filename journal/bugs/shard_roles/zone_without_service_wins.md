@@ -20,3 +20,7 @@ which returns probes reaches the core.
 
 **Cost.** Upstream traffic now waits if every router withdraws its default route, even where narrower routes would have carried it. A side whose
 only undrained server has failed evicts it after 1.8 s instead of 250 ms.
+
+**A hole in the first fix,** which a further tester found: with an IPv6 pool, a zone whose router's daemon had crashed or hung still won. Its sessions
+were down, and its kernel's stale routes returned the probes. A gateway without its default route now counts as unusable for the choice of a side,
+whatever its sessions do. It still carries its shards. `zone_without_routing_daemon_wins` shows it.

@@ -158,15 +158,15 @@ filter to_core {{
 }
 
 // BFD runs only over IPv4, so the IPv6 routes resolve through an IPv4 route that it watches.
-std::string format_uplink_routes(const BgpPlan& bgp, const CoreSession& session) {
+std::string format_uplink_routes(const CoreSession& session) {
   const std::string core_address = session.core.address.to_string();
   std::string text = fmt::format(R"(
 # The router's own default route, which ends with the core's BFD session. It and the other routers' also come as two
 # halves, so that no static default route of the kernel keeps a dead uplink in use.
 ipv4 table uplink_state;
-protocol static {{ ipv4 {{ table uplink_state; }}; route {0}/32 via {0}{1}; }}
+protocol static {{ ipv4 {{ table uplink_state; }}; route {0}/32 via {0} bfd; }}
 )",
-                                 core_address, bgp.bfd_interval_ms > 0 ? " bfd" : "");
+                                 core_address);
   for (const AddressFamily& family : address_families) {
     const std::optional<IpAddress> next_hop = family.is_ipv4 ? session.core.address : session.core.ipv6_address;
     if (!next_hop) continue;
@@ -201,7 +201,7 @@ std::string format_core_session(const BgpPlan& bgp, const RouterPlan& router) {
     text += fmt::format("  {} {{ import none; export filter to_core; {}}};\n", family.name,
                         format_next_hop(family, session.router.ipv6_address));
   }
-  return text + "}\n" + format_uplink_routes(bgp, session);
+  return text + "}\n" + format_uplink_routes(session);
 }
 
 }  // namespace

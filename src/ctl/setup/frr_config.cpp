@@ -133,6 +133,21 @@ exit
 
 }  // namespace
 
+// Only IPv4 has that rule by default. The core's default route ends with FRR, before the gateways have left the router,
+// so the last table gets one that stays. Its metric is FRR's distance of 255.
+std::string format_frr_service_drop_in(const RouterPlan& router) {
+  std::string text =
+      "# Written by `stackbondctl init`.\n[Service]\nExecStartPre=-ip -6 rule add priority 32767 table 253\n";
+  if (!router.core_session) return text;
+  const RouterAddresses& core = router.core_session->core;
+  for (const std::optional<IpAddress>& address : {std::optional(core.address), core.ipv6_address}) {
+    if (address)
+      text += fmt::format("ExecStartPre=-ip route replace default via {} table 253 metric 4278198272\n",
+                          address->to_string());
+  }
+  return text;
+}
+
 std::string format_router_frr_config(const GroupPlan& plan, const BgpPlan& bgp, size_t router_index) {
   const RouterPlan& router = bgp.routers[router_index];
   const std::vector<FrrPeer> peers = list_frr_peers(plan, bgp, router_index);

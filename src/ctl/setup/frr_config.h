@@ -20,11 +20,8 @@ bfdd_options="-A 127.0.0.1"
 staticd_options="-A 127.0.0.1"
 )";
 
-// A drop-in for frr.service. Only IPv4 has this rule by default.
-inline constexpr const char* frr_service_drop_in = R"(# Written by `stackbondctl init`.
-[Service]
-ExecStartPre=-ip -6 rule add priority 32767 table 253
-)";
+// Returns a drop-in for frr.service.
+std::string format_frr_service_drop_in(const RouterPlan& router);
 
 std::string format_router_frr_config(const GroupPlan& plan, const BgpPlan& bgp, size_t router_index);
 

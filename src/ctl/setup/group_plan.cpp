@@ -186,6 +186,8 @@ RouterAddresses read_core_link_end(const ConfigValue& table, const std::string& 
 
 void read_core_sessions(const ConfigValue& table, BgpPlan& bgp) {
   if (!table.find("core_address") && !table.find("router_uplink_address") && !table.find("core_as")) return;
+  if (bgp.bfd_interval_ms == 0)
+    table.get("bfd_interval_ms").throw_error("core_address needs BFD, which ends the default route of a dead uplink");
   bgp.core_as = table.get("core_as").to_integer<uint32_t>(1);
   if (bgp.core_as == bgp.router_as || bgp.core_as == bgp.host_as)
     table.get("core_as").throw_error("expected another number than router_as and host_as");

@@ -137,7 +137,7 @@ std::map<std::string, Files> make_router_files(const GroupPlan& plan) {
       // FRR cannot direct a BGP route into a tunnel device.
       files["frr.conf"] = format_router_frr_config(plan, *plan.bgp, index);
       files["frr.daemons"] = frr_daemons;
-      files["frr.service.conf"] = frr_service_drop_in;
+      files["frr.service.conf"] = format_frr_service_drop_in(plan.bgp->routers[index]);
     }
   }
   return files_by_router;

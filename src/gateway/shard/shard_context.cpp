@@ -4,8 +4,10 @@
 
 namespace stackbond {
 
+// Without a BGP session, probes can return over stale routes that the core no longer uses.
 bool ShardContext::can_serve() const {
-  return health.measure_trunk_absence() < standby::response_timeout && own_health.path_quality != PathQuality::none;
+  return !core_port.has_lost_default_route() && health.measure_trunk_absence() < standby::response_timeout &&
+         own_health.path_quality != PathQuality::none;
 }
 
 void ShardContext::update_own_health() {
