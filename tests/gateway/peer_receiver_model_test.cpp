@@ -217,10 +217,12 @@ TEST(PeerReceiverModelTest, PlannedHandoverLosesAndReordersNothing) {
     model.commit_time = ReceiverModel::start_time + 40ms + model.draw_duration(model.draw_chance(4) ? 1500ms : 60ms);
     const TimePoint change_time = model.commit_time + model.draw_duration(model.draw_chance(2) ? 300ms : 20ms);
     model.routes = {{distant_past, Route::forwarder}, {change_time, Route::detour}};
-    model.routes[change_time + model.draw_duration(model.draw_chance(2) ? 100ms : 10ms)] = Route::direct;
+    const Duration max_detour_duration = model.draw_chance(8) ? 3s : model.draw_chance(2) ? 100ms : 10ms;
+    const TimePoint direct_time = change_time + model.draw_duration(max_detour_duration);
+    model.routes[direct_time] = Route::direct;
     const TimePoint first_message_time = model.commit_time + 4 * model.link_delay + 3 * model.return_delay;
     model.link_stalls[first_message_time + 3ms] = first_message_time + model.draw_duration(150ms);
-    EXPECT_EQ(model.run_until(change_time + 300ms), 0);
+    EXPECT_EQ(model.run_until(direct_time + 300ms), 0);
   }
 }
 

@@ -13,6 +13,10 @@ constexpr Duration min_idle_duration = 3 * FlowSequencer::max_path_skew;
 constexpr Duration return_window = 2 * FlowSequencer::max_path_skew;
 // Most routers follow a handover within this time.
 constexpr Duration max_expected_route_delay = timing::stall_timeout;
+// The flows stay tracked while one of them makes a detour. BGP delays an update by up to 30 s (RFC 4271, section 10).
+constexpr Duration max_detour_duration = 35s;
+
+uint8_t read_hop_limit(ByteView packet) { return packet[packet[0] >> 4 == 4 ? 8 : 7]; }
 
 }  // namespace
 
@@ -63,7 +67,7 @@ TimePoint FlowSequencer::find_input_watermark(SourceId ignored_source) const {
 
 uint8_t FlowSequencer::get_hop_limit(SourceId source, const TimedPacket& packet) const {
   if (!has_detours_ || source != SourceId::core_port) return 0;
-  return packet.bytes[packet.bytes[0] >> 4 == 4 ? 8 : 7];
+  return read_hop_limit(packet.bytes);
 }
 
 void FlowSequencer::add_core_packet(BundleId bundle_id, ByteView bytes, TimePoint arrival_time) {
@@ -127,6 +131,11 @@ void FlowSequencer::pass_packet(Flow& flow, SourceId source, const TimedPacket& 
   flow.passed.add_packet(packet);
   if (packet.hop_count != 1) flow.has_left_core_port = false;
   if (source != SourceId::core_port) tracking_end_time_ = std::max(tracking_end_time_, packet.latest_time);
+  if (has_detours_ && source == predecessor_) flow.previous_hop_limit = read_hop_limit(packet.bytes);
+  if (source == SourceId::core_port && flow.hop_limit < flow.previous_hop_limit &&
+      packet.latest_time < handover_time_ + max_detour_duration) {
+    tracking_end_time_ = std::max(tracking_end_time_, packet.latest_time + timing::stall_timeout);
+  }
   write_output(packet);
 }
 

@@ -104,6 +104,8 @@ class FlowSequencer {
     bool has_left_core_port = false;
     // The highest since the flow has changed to `source`.
     uint8_t hop_limit = 0;
+    // At the predecessor. A lower one at the core port shows a detour.
+    uint8_t previous_hop_limit = 0;
   };
 
   // Belongs to the packet of `queue_` with the same index.
@@ -173,7 +175,7 @@ class FlowSequencer {
   Duration core_delay_{};
   // No packet that has passed outside of `flows_` is later.
   TimePoint tracking_start_time_ = distant_past;
-  // Until then, a packet of the core port may precede one that has passed.
+  // Until then, a packet of the core port may precede one that has passed, or end a detour.
   TimePoint tracking_end_time_ = distant_past;
   FlowClassifier classifier_{256};
   absl::flat_hash_map<uint64_t, Flow> flows_;
