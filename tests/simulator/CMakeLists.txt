@@ -60,6 +60,10 @@ foreach(name late_router_lacks_route_briefly dead_hash_bucket_ends_after_router_
   set_tests_properties(Simulator.LosesUncountedPackets/${name} PROPERTIES LABELS simulator PROCESSORS 4
     PASS_REGULAR_EXPRESSION "FAILED with uncounted_loss=" FAIL_REGULAR_EXPRESSION "uncounted_loss=[0-9][0-9]")
 endforeach()
+# A route returns to its holder, which hands over before the standby has forwarded its packets.
+add_test(NAME Simulator.KeepsOrderAfterShortRouteLoss
+  COMMAND stackbond-lab simulate-random --plans handovers --seed 10527 11099 11140 11185)
+set_tests_properties(Simulator.KeepsOrderAfterShortRouteLoss PROPERTIES LABELS simulator)
 # Its stopping holder is far from the standby and from the ledger's leader.
 add_test(NAME Simulator.HandsOverBetweenDistantZones
   COMMAND stackbond-lab simulate-random --plans zones --seed 3300009579)

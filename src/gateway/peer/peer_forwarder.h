@@ -36,6 +36,8 @@ class PeerForwarder {
   [[nodiscard]] bool is_forwarding_packets() const { return context_.now < packet_time_ + idle_timeout; }
   // Returns whether the holder has accepted a connection, and waits for its markers.
   [[nodiscard]] bool is_connected() const { return stream_ && !stream_->is_closed() && answer_time_ != distant_past; }
+  // Returns whether it also sends that holder the packets.
+  [[nodiscard]] bool is_ready() const { return is_connected() && has_measured_offset_; }
   // Returns whether the shard's packets would be lost if this process ended.
   [[nodiscard]] bool is_required() const {
     return is_active() || is_connected() || ending_stream_ || receiver_.is_tracking();

@@ -52,7 +52,7 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
 void HolderLink::handle_record(const standby::Handover& handover) {
   set_phase(Phase::handed_over);
   // The holder may have delivered later packets than those that waited here while it still received some.
-  if (!shard_.peer_forwarder.is_connected())
+  if (!shard_.peer_forwarder.is_ready())
     shard_.packets.drop_packets_before(phase_time_ - Duration(handover.core_silence_duration));
   shard_.peer_receiver.expect_forwarder(shard_.record.get_holder_id(), clock_offset_);
   shard_.accounted_time = decode_accounted_time(handover, phase_time_);
