@@ -1,9 +1,8 @@
 #!/usr/bin/python3 -B
 """Every site resumes within 3 s when the backbone fails, and one of two points of presence could carry no traffic.
 
-The group is that of docs/zones.md. Both zones keep the ledger, and zone west wins a tie between them. It is drained, has
-lost its router's BIRD, or loses its core link together with the backbone.
---control leaves west as it is.
+The group is that of docs/zones.md. Both zones keep the ledger, and zone west wins a tie between them. It is drained,
+has lost its router's BIRD, or loses its core link together with the backbone. --control leaves west as it is.
 """
 
 import signal
