@@ -49,10 +49,12 @@ decision. Every author, tester and review that the journal mentions is a languag
 - [IPv6 next hops from the plan](planned_next_hops.md)
 - [A successor's route outranks its predecessor's](route_rank.md)
 - [Trunks on a lossy fabric](trunk_loss.md)
-- [The kernel's arrival times order a moving flow](arrival_times.md)
+- [The kernel's arrival times order a moving flow](arrival_times.md), partly superseded by [flow_history.md](flow_history.md)
 - [The servers or the ledger grant a shard's lease](lease_by_servers_or_ledger.md)
 - [The placement of a shard's roles is a pure function](placement_function.md)
 - [Trunks between points of presence](distant_trunks.md)
+- [One exit that knows what has passed](flow_history.md)
+- [Only a side that can carry traffic wins a partition](side_that_serves.md)
 
 ## Counters, billing and RADIUS
 
@@ -75,6 +77,8 @@ decision. Every author, tester and review that the journal mentions is a languag
 - [A restore keeps the upstream positions](restore_positions.md)
 - [The API is a client of the provisioning library](http_api.md)
 - [A site's IPv6 prefix follows from its IPv4 address](address_pools.md)
+- [A request that nobody waits for](request_fences.md)
+- [What a restore reads, refuses and withholds](restore_survivors.md)
 
 ## Bonding and the agent
 
@@ -100,6 +104,7 @@ decision. Every author, tester and review that the journal mentions is a languag
 - [Parity and rest beside a call](parity_beside_calls.md)
 - [A call that starts beside transfers](call_starts.md)
 - [Numbering ahead, and what real senders do](numbering_ahead.md)
+- [A site without service searches its settings](profile_search.md)
 
 ## Speed and overload
 
@@ -128,6 +133,8 @@ decision. Every author, tester and review that the journal mentions is a languag
 - [Overload costs only the excess](fair_share.md)
 - [Calls pass an overload's backlog](calls_under_overload.md)
 - [Light sites and late workers under overload](light_sites_under_overload.md)
+- [A congested link between the hosts](congested_links.md)
+- [A late worker keeps itself late](late_workers.md)
 
 ## Monitoring
 
@@ -153,6 +160,7 @@ decision. Every author, tester and review that the journal mentions is a languag
 - [The lab's corrections, and the baseline for speed work](lab_baseline.md)
 - [Zones on real processes](lab_zones.md)
 - [Running the whole peak in dilated time](time_dilation.md)
+- [Testing the upgrade from 0.4.0](upgrade_tests.md)
 
 ## Measurements, audits and reviews
 
