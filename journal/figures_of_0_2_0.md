@@ -78,7 +78,7 @@ Sites dial as with DNS, so replies return through the dialed server. The scenari
 | `faults --seed 851` for 98 s: five owner crashes while the ledger's disks do 100 operations per second | No violation | 975 ms | 1,622 / 2,917 ms | 2,897 ms |
 | The same with `--seed 852` | **42 of 8,791 orphans missed the 3 s** | 911 ms | 1,606 / 3,199 ms | 3,101 ms |
 
-[multi-host-lab.md](../docs/multi-host-lab.md#gateway-faults-at-full-size) has runs with gateway faults.
+[many_hosts.md](many_hosts.md#gateway-faults-at-full-size) has runs with gateway faults.
 
 **1,000 hosts.** `storm --traffic-scale 2 --seed 831` with 40,000 sites and 0.2 Gbit/s, on 964 site hosts (1 core,
 `dialed_server_count = 4`), 24 server hosts (4 cores), 8 gateway hosts, 3 ledger hosts and the observer, with an MTU of 60,000.

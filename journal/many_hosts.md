@@ -118,3 +118,13 @@ and the runs say nothing about the 300 ms of a router.
 
 In the first run 1,729 joins were refused with `timeout`, and in the second 3,730 were refused. Every channel was still accepted within 1 s. The
 namespaces of one machine showed no refusal with 4,000 sites; the cause was not traced.
+
+## Gateway faults at full size
+
+These runs, recorded in commit c1c5718a, used `lab/scenarios/many_hosts_faults.toml` with `duration_s = 150` and `workers = 2`: 40,000 sites, 24 servers, four Geneve
+gateways and 0.13 Gbit/s, on 75 virtual machines with an MTU of 9,000. Neither had a violation, and every site's loss counters were checked.
+
+| Seed | Faults of the gateways | Longest stall |
+|---|---|---|
+| 881 | Two losses of power, a pause, and two partitions, one also from the core | 828 ms |
+| 882 | A silent loss of power, a pause, a one-way partition, and a loss of power together with a server | 968 ms |
