@@ -140,6 +140,28 @@ TEST_F(SiteRoutingTest, ReachesOtherSitesWithinACarriersNetwork) {
   EXPECT_THAT(run_script("ip route get 100.64.0.3"), testing::HasSubstr("dev wan"));
 }
 
+TEST_F(SiteRoutingTest, ReachesTheSitesHostsOnAnUplinksPort) {
+  config_.uplinks = {{.interface = "wan"}};
+  run_script(R"(ip address add 100.64.200.1/28 dev wan
+                ip route add 100.64.201.0/24 via 100.64.200.2
+                ip address add 2001:db8:100:7::3/64 dev wan nodad)");
+  config_.lan_interface.clear();
+  routing_->restore_configuration();
+  routing_->set_addresses(dual_stack_addresses, TimePoint());
+  for (const std::string flow : {"100.64.200.2 from 192.0.2.1", "2001:db8:100:7::50 from 2001:db8:9::1"})
+    EXPECT_THAT(run_script("ip route get " + flow + " iif bond"), testing::HasSubstr("dev wan"));
+  EXPECT_EQ(find_lan_outputs(), "bond bond");
+}
+
+TEST_F(SiteRoutingTest, OverridesAModemsPublicNetworks) {
+  config_.uplinks = {{.interface = "wan"}};
+  run_script(R"(ip address add 192.0.2.9/24 dev wan
+                ip route add default via 192.0.2.254 metric 9
+                ip address add 2001:db8:9::9/64 dev wan nodad valid_lft 3600 preferred_lft 3600)");
+  routing_->set_addresses(dual_stack_addresses, TimePoint());
+  EXPECT_EQ(find_lan_outputs(), "bond bond");
+}
+
 TEST_F(SiteRoutingTest, AFallbackAvoidsAClosedUplink) {
   run_script(R"(ip link add sim up type veth peer name sim-peer; ip link set sim-peer up
                 ip address add 192.168.1.2/24 dev sim; ip route add default via 192.168.1.1 metric 200)");

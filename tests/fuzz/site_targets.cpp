@@ -28,7 +28,8 @@ class FuzzedRouter final : private AgentListener, private SiteHost {
     for (const Duration time : {0s, 1s, 61s})
       STACKBOND_CHECK(controller_.poll(agent_, *this, TimePoint(time)) > TimePoint(time));
     const QuotaRecords records = controller_.list_quota_records(/*is_exact=*/true);
-    STACKBOND_CHECK(parse_quota_records(BundleId{1}, ConfigFile("state", format_quota_records(BundleId{1}, records))) ==
+    STACKBOND_CHECK(parse_quota_records(BundleId{1}, Key{1},
+                                        ConfigFile("state", format_quota_records(BundleId{1}, Key{1}, records))) ==
                     records);
   }
 
@@ -81,7 +82,7 @@ void run_site_state_input(ByteView input) {
     const ConfigFile file("state", to_byte_string(input));
     const bool is_profile = file.get_root().find("subscriber_id").has_value();
     FuzzedRouter(is_profile ? parse_profile_record(BundleId{1}, file) : ProfileRecord{seed_profile},
-                 is_profile ? QuotaRecords() : parse_quota_records(BundleId{1}, file))
+                 is_profile ? QuotaRecords() : parse_quota_records(BundleId{1}, Key{1}, file))
         .apply_settings(encode_document(SiteSettings{seed_profile}));
   } catch (const ConfigError& error) {
     STACKBOND_CHECK(*error.what() != '\0');
@@ -92,7 +93,7 @@ std::vector<Bytes> make_site_state_seeds() {
   std::vector<Bytes> seeds;
   for (const std::string& text :
        {format_profile_record(BundleId{1}, {seed_profile, ProfileResult{ProfileId{3}}}),
-        format_quota_records(BundleId{1}, {{"wan1", {5, WallSeconds(seed_day * 86'400s), {1, 2}}}})})
+        format_quota_records(BundleId{1}, Key{1}, {{"wan1", {5, WallSeconds(seed_day * 86'400s), {1, 2}}}})})
     seeds.emplace_back(text.begin(), text.end());
   return seeds;
 }

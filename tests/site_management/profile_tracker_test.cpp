@@ -238,11 +238,20 @@ TEST_F(ProfileTrackerTest, OpensTheFilesOfAnEarlierRelease) {
   EXPECT_EQ(tracker.get_result(),
             (ProfileResult{SiteProfile{"lte", 2, "[[channels]]\ninterface = \"wan9\"\n"}.compute_id(),
                            ProfileState::rolled_back, "none of its channels worked for 60 s"}));
-  const QuotaRecords quotas = parse_quota_records(BundleId{1}, ConfigFile(directory / "stackbond0.state.quota"));
+  const QuotaRecords quotas =
+      parse_quota_records(BundleId{1}, Key{1}, ConfigFile(directory / "stackbond0.state.quota"));
   EXPECT_EQ(quotas.at("wan1").used_bytes, 20431490);
-  const ConfigFile new_file("state", format_quota_records(BundleId{1}, quotas));
-  EXPECT_EQ(parse_quota_records(BundleId{1}, new_file), quotas);
-  EXPECT_THAT(parse_quota_records(BundleId{2}, new_file), testing::IsEmpty());
+  const ConfigFile new_file("state", format_quota_records(BundleId{1}, Key{1}, quotas));
+  EXPECT_EQ(parse_quota_records(BundleId{1}, Key{1}, new_file), quotas);
+  EXPECT_THAT(parse_quota_records(BundleId{2}, Key{2}, new_file), testing::IsEmpty());
+}
+
+TEST(QuotaFileTest, KeepsTheCountsOfASubscriberWithTheSameIdOrKey) {
+  const QuotaRecords records{{"wan1", {5, WallSeconds(86'400s), {1, 2}}}};
+  const ConfigFile file("state", format_quota_records(BundleId{1}, Key{1}, records));
+  EXPECT_EQ(parse_quota_records(BundleId{2}, Key{1}, file), records);
+  EXPECT_EQ(parse_quota_records(BundleId{1}, Key{2}, file), records);
+  EXPECT_THAT(parse_quota_records(BundleId{2}, Key{2}, file), testing::IsEmpty());
 }
 
 TEST_F(ProfileTrackerTest, AProfileWithOnlyAddedChannelsNeedsOneOfThem) {

@@ -44,7 +44,8 @@ class QuotaMeterTest : public testing::Test {
   // Passes `record` through its file.
   void restart_agent(const QuotaRecord& record) {
     meter = QuotaMeter(
-        parse_quota_records(BundleId{1}, ConfigFile("state", format_quota_records(BundleId{1}, {{"wan.1", record}})))
+        parse_quota_records(BundleId{1}, Key{1},
+                            ConfigFile("state", format_quota_records(BundleId{1}, Key{1}, {{"wan.1", record}})))
             .at("wan.1"));
   }
 

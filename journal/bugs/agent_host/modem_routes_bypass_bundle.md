@@ -9,6 +9,12 @@ its line failed. An uplink in 100.64.0.0/10 hid all other sites.
 private network and static routes stay. `RoutesToDNS=no` in the guide would have covered one client and one option. Deleting the routes would have broken the
 router's own lookups without a session.
 
+**A regression of that fix.** Another such model put a routed prefix and the site's /64 on the uplink of a one-port router. Their `kernel` routes were overridden too,
+so packets for the hosts went back into the device. The agent does not know its routed prefixes, and some DHCP clients add permanent addresses, so neither can decide. A `kernel`
+route now stays unless it expires, or contains the subscriber's address or a modem: a channel's `gateway`, or the next hop of a default or learned route. The cost is that the LAN
+reaches an uplink's network directly if that is permanent and has no next hop in it, as in release 0.4.0. The tests are `SiteRoutingTest.ReachesTheSitesHostsOnAnUplinksPort`,
+`OverridesAModemsPublicNetworks` and `routed_prefix_on_uplink_port_gets_no_packets.py`.
+
 **Limits.** Routes that a client installs as `boot` or `static` look like the administrator's. `block-lan.service` does not cover these routes before the agent starts.
 
 **Tests.** `SiteRoutingTest.OverridesTheRoutesThatAModemHasGiven` and `ReachesOtherSitesWithinACarriersNetwork`; `dhcp_name_server_bypasses_bundle.py` and

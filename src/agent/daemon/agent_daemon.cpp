@@ -147,6 +147,7 @@ class AgentDaemon final : private AgentListener, private SiteHost {
     try {
       const KeyPair keys = KeyPair::from_private_key(read_key_file(config_.private_key_path));
       agent_.change_keys(keys);
+      controller_.set_public_key(keys.public_key);
       spdlog::info("read the private key again: public_key={}", encode_key(keys.public_key));
     } catch (const std::runtime_error& error) {
       spdlog::error("the previous private key stays in use: {}", error.what());

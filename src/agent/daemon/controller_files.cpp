@@ -50,25 +50,27 @@ ProfileRecord parse_profile_record(BundleId bundle_id, const ConfigFile& file) {
   return record;
 }
 
-std::string format_quota_records(BundleId bundle_id, const QuotaRecords& records) {
+std::string format_quota_records(BundleId bundle_id, const Key& public_key, const QuotaRecords& records) {
   std::string text(state_file_heading);
   for (const auto& [interface, record] : records) {
     text += fmt::format(
-        "\n[{}]\nsubscriber_id = {}\nused_bytes = {}\nunix_time_s = {}\ncounter_series_id = {}\n"
+        "\n[{}]\nsubscriber_id = {}\npublic_key = '{}'\nused_bytes = {}\nunix_time_s = {}\ncounter_series_id = {}\n"
         "counter_bytes = {}\n",
-        quote_toml_string(interface), to_underlying(bundle_id), record.used_bytes,
+        quote_toml_string(interface), to_underlying(bundle_id), encode_key(public_key), record.used_bytes,
         record.time.time_since_epoch().count(), static_cast<int64_t>(record.counter.series_id),
         static_cast<int64_t>(record.counter.bytes));
   }
   return text;
 }
 
-QuotaRecords parse_quota_records(BundleId bundle_id, const ConfigFile& file) {
+QuotaRecords parse_quota_records(BundleId bundle_id, const Key& public_key, const ConfigFile& file) {
   QuotaRecords records;
   for (const auto& [interface, table] : file.get_root().get_entries()) {
-    // Release 0.4.0 wrote no subscriber_id.
+    // Release 0.4.0 wrote neither subscriber_id nor public_key.
     const auto subscriber_id = table.find("subscriber_id");
-    if (subscriber_id && BundleId{subscriber_id->to_integer<uint32_t>()} != bundle_id) continue;
+    const auto stored_key = table.find("public_key");
+    const bool has_same_key = stored_key && decode_key(stored_key->to_string()) == public_key;
+    if (!has_same_key && subscriber_id && BundleId{subscriber_id->to_integer<uint32_t>()} != bundle_id) continue;
     records[interface] = {table.get("used_bytes").to_integer<uint64_t>(0, QuotaRecord::max_used_bytes),
                           WallSeconds(table.get("unix_time_s").to_integer<int64_t>(0, max_stored_time_s) * 1s),
                           {static_cast<uint64_t>(table.get("counter_series_id").to_integer()),

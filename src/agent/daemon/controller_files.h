@@ -13,9 +13,10 @@ std::string format_profile_record(BundleId bundle_id, const ProfileRecord& recor
 // Returns an empty record for the file of another subscriber.
 ProfileRecord parse_profile_record(BundleId bundle_id, const ConfigFile& file);
 
-std::string format_quota_records(BundleId bundle_id, const QuotaRecords& records);
-// Omits the counts of another subscriber.
-QuotaRecords parse_quota_records(BundleId bundle_id, const ConfigFile& file);
+std::string format_quota_records(BundleId bundle_id, const Key& public_key, const QuotaRecords& records);
+// Omits the counts of another subscriber, whose `bundle_id` and `public_key` both differ. A subscriber that is added
+// again after a restore keeps only its key, and one whose key is replaced keeps only its id.
+QuotaRecords parse_quota_records(BundleId bundle_id, const Key& public_key, const ConfigFile& file);
 
 std::string format_delegation_record(const DelegationRecord& record);
 DelegationRecord parse_delegation_record(const ConfigFile& file);

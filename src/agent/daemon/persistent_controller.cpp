@@ -5,18 +5,29 @@
 namespace stackbond {
 
 PersistentController::PersistentController(const AgentConfig& local_config, TimePoint now)
-    : profile_file_(
+    : public_key_(local_config.options.keys.public_key),
+      profile_file_(
           open_record_file<ProfileRecord>(local_config.state_path.string() + ".profile",
                                           std::bind_front(parse_profile_record, local_config.options.bundle_id),
                                           std::bind_front(format_profile_record, local_config.options.bundle_id))),
-      quota_file_(
-          open_record_file<QuotaRecords>(local_config.state_path.string() + ".quota",
-                                         std::bind_front(parse_quota_records, local_config.options.bundle_id),
-                                         std::bind_front(format_quota_records, local_config.options.bundle_id))),
-      controller_(local_config, profile_file_.get_record(), quota_file_.get_record(), now) {}
+      quota_file_(open_record_file<QuotaFileContent>(
+          local_config.state_path.string() + ".quota",
+          [&](const ConfigFile& file) {
+            return QuotaFileContent{parse_quota_records(local_config.options.bundle_id, public_key_, file)};
+          },
+          [bundle_id = local_config.options.bundle_id](const QuotaFileContent& content) {
+            return format_quota_records(bundle_id, content.public_key, content.records);
+          })),
+      controller_(local_config, profile_file_.get_record(), quota_file_.get_record().records, now) {}
 
 PersistentController::~PersistentController() {
-  quota_file_.poll(controller_.list_quota_records(/*is_exact=*/true), distant_past);
+  quota_file_.poll(make_quota_file_content(/*is_exact=*/true), distant_past);
+}
+
+PersistentController::QuotaFileContent PersistentController::make_quota_file_content(bool is_exact) const {
+  QuotaFileContent content{controller_.list_quota_records(is_exact)};
+  if (!content.records.empty()) content.public_key = public_key_;
+  return content;
 }
 
 TimePoint PersistentController::poll(Agent& agent, SiteHost& host, TimePoint now) {
@@ -25,7 +36,7 @@ TimePoint PersistentController::poll(Agent& agent, SiteHost& host, TimePoint now
   if (controller_deadline_ != previous_deadline || now >= file_deadline_ || profiles.get_result() != logged_result_) {
     log_changes();
     file_deadline_ = std::min(profile_file_.poll(profiles.get_record(), now),
-                              quota_file_.poll(controller_.list_quota_records(/*is_exact=*/false), now));
+                              quota_file_.poll(make_quota_file_content(/*is_exact=*/false), now));
   }
   return std::min(controller_deadline_, file_deadline_);
 }

@@ -17,12 +17,24 @@ class PersistentController {
   // See SiteController::poll().
   TimePoint poll(Agent& agent, SiteHost& host, TimePoint now);
   [[nodiscard]] SiteController& get_controller() { return controller_; }
+  // Names the subscriber in the file of the counts from the next poll() on.
+  void set_public_key(const Key& public_key) { public_key_ = public_key; }
 
  private:
+  // `public_key` is zero if there are no `records`, and after reading, so that poll() stores the current id and key.
+  struct QuotaFileContent {
+    QuotaRecords records;
+    Key public_key{};
+
+    friend bool operator==(const QuotaFileContent&, const QuotaFileContent&) = default;
+  };
+
+  [[nodiscard]] QuotaFileContent make_quota_file_content(bool is_exact) const;
   void log_changes();
 
+  Key public_key_;
   RecordFile<ProfileRecord> profile_file_;
-  RecordFile<QuotaRecords> quota_file_;
+  RecordFile<QuotaFileContent> quota_file_;
   SiteController controller_;
   // The records change only with this result of the controller's poll(), or with `logged_result_`.
   TimePoint controller_deadline_ = distant_past;

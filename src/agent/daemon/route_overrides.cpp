@@ -26,6 +26,10 @@ bool contains_prefix(const IpPrefix& outer, const IpPrefix& inner) {
          (outer.length % 8 == 0 || (left[byte_count] ^ right[byte_count]) >> (8 - outer.length % 8) == 0);
 }
 
+bool contains_address(const KernelRoute& route, const IpAddress& address) {
+  return contains_prefix(get_route_prefix(route), {address, static_cast<uint8_t>(address.is_ipv4() ? 32 : 128)});
+}
+
 // The LAN keeps its access to a modem's own pages.
 bool is_modem_network(const KernelRoute& route) {
   const auto contains_route = [&](const char* text) {
@@ -35,6 +39,21 @@ bool is_modem_network(const KernelRoute& route) {
                                         "169.254.0.0/16", "fc00::/7",      "fe80::/10"};
   return !route.gateway && route.prefix_length >= min_modem_network_length &&
          std::ranges::any_of(private_prefixes, contains_route);
+}
+
+// Returns whether `network` contains the address of a modem: a channel's `gateway`, or the next hop of a default or
+// learned route of the same interface.
+bool contains_modem(const KernelRoute& network, const std::vector<KernelRoute>& main_routes,
+                    const std::vector<UplinkConfig>& uplinks) {
+  const auto contains_gateway = [&](const std::optional<IpAddress>& gateway) {
+    return gateway && contains_address(network, *gateway);
+  };
+  const auto has_modem_as_next_hop = [&](const KernelRoute& route) {
+    return route.interface_index == network.interface_index && (route.prefix_length == 0 || route.is_learned) &&
+           contains_gateway(route.gateway);
+  };
+  return std::ranges::any_of(uplinks, contains_gateway, &UplinkConfig::gateway) ||
+         std::ranges::any_of(main_routes, has_modem_as_next_hop);
 }
 
 // Plans the routes of one table in one address family.
@@ -117,13 +136,20 @@ void override_family(const AgentConfig& config, std::optional<LanRoute> lan_rout
       avoided_indexes.erase(if_nametoindex(uplink.interface.c_str()));
   }
   avoided_indexes.erase(0);
+  const auto contains_site_address = [&](const KernelRoute& route) {
+    return site_address && !route.gateway && contains_address(route, *site_address);
+  };
+  // A port can be both an uplink and the segment of the site's hosts, with a routed prefix or the site's IPv6 prefix.
+  const auto is_site_network = [&](const KernelRoute& route) {
+    return route.is_permanent_network && !route.gateway && !contains_site_address(route) &&
+           !contains_modem(route, main_routes, config.uplinks);
+  };
   const auto is_overridden = [&](const KernelRoute& route) {
     return route.is_learned && route.prefix_length > 0 && avoided_indexes.contains(route.interface_index) &&
-           !is_modem_network(route);
+           !is_modem_network(route) && !is_site_network(route);
   };
   const auto hides_other_sites = [&](const KernelRoute& route) {
-    return site_address && !route.gateway && is_overridden(route) &&
-           contains_prefix(get_route_prefix(route), {*site_address, 32});
+    return contains_site_address(route) && is_overridden(route);
   };
   // The first rule precedes those of set_forwarding_blocked(), and the second one follows those of PolicyRouting.
   const uint32_t first_table_id = config.first_routing_table + max_channel_count - 1 + override_table_offset;

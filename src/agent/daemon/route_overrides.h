@@ -13,6 +13,7 @@ STACKBOND_NAMED_ENUM(LanRoute, blocked, bundle, uplink);
 //
 // - A route that a modem has given an uplink, such as one to its name server, is longer than those of SiteInterface and
 //   is exempt from set_forwarding_blocked(). Forwarded packets take the device instead, or are unreachable.
+//   The network of a permanent address without a modem in it is the site's own, and stays.
 // - An uplink's network that contains `site_address` hides the other sites from the router's own packets too.
 // - With LanRoute::uplink, forwarded packets avoid an interface whose channels are all closed.
 //

@@ -73,6 +73,9 @@ int append_route(const nlmsghdr* message, void* output) {
   route.is_learned =
       route.table_id == Netlink::main_table_id &&
       (header.rtm_protocol == RTPROT_KERNEL || header.rtm_protocol == RTPROT_DHCP || header.rtm_protocol == RTPROT_RA);
+  rta_cacheinfo cache_info{};
+  read_attribute(find_attribute<rtmsg>(message, RTA_CACHEINFO), cache_info);
+  route.is_permanent_network = route.is_learned && header.rtm_protocol == RTPROT_KERNEL && cache_info.rta_expires == 0;
   route.is_unreachable = header.rtm_type == RTN_UNREACHABLE;
   route.gateway = read_gateway(find_attribute<rtmsg>(message, RTA_GATEWAY), find_attribute<rtmsg>(message, RTA_VIA));
   if (const ByteView source = find_attribute<rtmsg>(message, RTA_PREFSRC); !source.empty())

@@ -33,6 +33,8 @@ struct KernelRoute {
   int router_preference = 0;
   // In a listed route of the main table: it comes from an address, from DHCP or from a router advertisement.
   bool is_learned = false;
+  // In such a route: it comes from an address, and has no expiry time. Only IPv6 routes can have one.
+  bool is_permanent_network = false;
 
   friend auto operator<=>(const KernelRoute&, const KernelRoute&) = default;
 };
