@@ -16,10 +16,27 @@ a silent etcd has nothing, that every copy is of one ledger, and that the server
 | `--force-new-cluster` in place | Not built. An interruption would leave a member that forms a quorum alone. |
 | `--force-new-cluster` on a copy | Chosen. It needs the disk space. The copy listens for peers on an unused port, or it would tell another survivor that it has been removed. |
 
-I expected etcd 3.4.23 to fail on a log that adds a learner. It does not, and a test has that case. The option drops entries that the member had not seen committed.
+I expected etcd 3.4.23 to fail on a log that adds a learner. It does not, and a test has that case.
 
 Each member saves its own keys before it replaces them, so a foreign backup that only a member contradicts is refused after the staging, and the next command finds the
 saved keys. A phase in which all members save first would only have kept the old cluster's directory in place, which has no quorum.
+
+## Entries above the commit index
+
+`--force-new-cluster` drops them. We first took that for harmless, but the stored index lags behind the confirmations
+([the bug](bugs/restore/restore_drops_last_log_entry.md)). One disk cannot show which of these entries a quorum had.
+
+| Option | Verdict |
+|---|---|
+| Confirm a change only after a second write has stored the index | Not built. It doubles the time of every change, and a follower still has entries without their commit. |
+| Warn if there are such entries | Not built. Nearly every log ends with one, so every restore would warn, and the change would still be lost. |
+| Start an empty etcd under a lost member's identifier, for a quorum | Not built. It needs a forged data directory, and peer addresses that no real member can reach. |
+| Append a commit index to the copy's log | Chosen. etcd itself applies the entries, and checks the record's checksum. |
+
+A change whose command failed may so take effect, as after any election. **The limit:** a leader that was cut off has entries that the others have replaced. If its disk then
+outlasts theirs, such an entry competes by stamp and revision with a change that they confirmed for the same key just after their election, and can win. Ranking all such
+entries below the other copies would need the revision before them, which takes a second run of etcd. It would also lose the later of two confirmed changes of one key.
+A running learner is still read as it is, because no confirmation waits for its log. No test has either case.
 
 ## The ledger's identifier
 

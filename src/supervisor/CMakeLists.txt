@@ -1,3 +1,3 @@
-stackbond_add_proto_library(supervisor_proto supervisor/etcd_cluster.proto)
+stackbond_add_proto_library(supervisor_proto supervisor/etcd_cluster.proto supervisor/etcd_log.proto)
 stackbond_add_library(supervisor . stackbond_backup stackbond_supervisor_proto)
 add_subdirectory(daemon)

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "backup/ledger_scanner.h"
+#include "supervisor/daemon/etcd_log.h"
 #include "supervisor/daemon/etcd_process.h"
 
 namespace stackbond::supervisor {
@@ -61,7 +62,7 @@ bool LedgerSaver::try_save_keys(Port client_port) {
   return true;
 }
 
-// etcd answers no request before its first quorum, so a copy of its data runs as a cluster of one member.
+// Without a quorum etcd applies no further entry of its log, so a copy of its data runs as a cluster of one member.
 void LedgerSaver::save_directory_copy() {
   const std::filesystem::path directory = disk_.get_scratch_directory();
   std::filesystem::remove_all(directory);
@@ -70,6 +71,7 @@ void LedgerSaver::save_directory_copy() {
     std::filesystem::remove_all(directory, ignored);
   };
   std::filesystem::copy(disk_.get_etcd_directory(), directory, std::filesystem::copy_options::recursive);
+  commit_log_entries(directory);
   EtcdProcess etcd(config_, directory, {}, {.is_isolated = true}, Port::staging);
   const Duration timeout = min_copy_start_timeout + std::chrono::seconds(disk_.get_database_size() >> 20);
   try {

@@ -200,7 +200,8 @@ class Supervisor {
         state_.cluster().generation() != 0 ? state_.cluster().phase() != OPEN : exists(disk_.get_saved_ledger_path());
     if (is_staged || !disk_.has_etcd_log()) return !ledger_saver_.is_running();
     if (!ledger_saver_.is_started()) {
-      if (etcd_ && unanswered_query_count_ != 0) {
+      // A voter's log may have confirmed entries that it has not applied. A learner's data cannot run alone.
+      if (etcd_ && (!is_data_copy_ || unanswered_query_count_ != 0)) {
         etcd_.reset();
         reload_state();
       }
