@@ -186,3 +186,5 @@ decision. Every author, tester and review that the journal mentions is a languag
 - [Review of the tests that changed with zones and overload](review_of_zones_and_overload_tests.md)
 - [Review of the speed and API changes](review_of_speed_and_api_changes.md)
 - [Review of the last changes before 0.4.0](review_of_release_changes.md)
+- [The manual against the promises of 0.4.0](manual_against_promises.md)
+- [Review of the test changes after 0.4.0](review_of_tests_after_0_4_0.md)

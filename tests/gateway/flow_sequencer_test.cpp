@@ -174,6 +174,20 @@ TEST(FlowSequencerTest, KeepsTheArrivalOrderOfAFlowWhoseHopLimitAlternates) {
   EXPECT_EQ(harness.accepted[1], numbers);
 }
 
+TEST(FlowSequencerTest, KeepsTheArrivalOrderOfBurstsWhoseHopLimitAlternates) {
+  SequencerHarness harness(/*has_detours=*/true);
+  const SourceId peer = harness.sequencer.add_predecessor(sequencer_start);
+  Bytes bytes = make_ip_packet(IpAddress::from_ipv4(1), IpAddress::from_ipv4(1));
+  std::vector<uint32_t> numbers;
+  for (uint32_t step = 0; step < 600; ++step) {
+    const TimePoint time = sequencer_start + step * 1ms;
+    bytes[8] = 61 - step % 2;
+    if (step % 200 < 10) harness.sequencer.add_core_packet(BundleId{numbers.emplace_back(step)}, bytes, time);
+    harness.advance_to(time, {peer});
+  }
+  EXPECT_EQ(harness.accepted[1], numbers);
+}
+
 TEST(FlowSequencerTest, DropsAPacketThatHasWaitedTooLong) {
   SequencerHarness harness;
   harness.sequencer.add_predecessor(sequencer_start);

@@ -463,10 +463,13 @@ class RandomHistory {
   // Counts, outages and requests are no settings. Each generation's latest whole copy contributes them.
   void check_site_reports(const MemoryRestore& restore) {
     std::map<std::pair<BundleId, uint64_t>, std::pair<Revision, ledger::BundleRecord>> latest_copies;
+    std::map<BundleId, std::set<std::string>> known_outages;
     const auto add_copy = [&](BundleId id, const GroupCopy& source, Revision revision, const std::string& value) {
       const auto record = parse_ledger_record<ledger::BundleRecord>({.value = value});
       if (record.name().empty()) return;
       check_outages(record, ledger_.read_record(id));
+      for (const ledger::SiteOutage& outage : record.site_log().outages())
+        known_outages[id].insert(outage.SerializeAsString());
       auto& latest = latest_copies[{id, source.parse_lineage().generation()}];
       if (revision >= latest.first) latest = {revision, record};
     };
@@ -493,10 +496,22 @@ class RandomHistory {
       for (const ledger::ApiRequest& request : record.api_requests()) reports.second.insert(request.key_hash());
     };
     std::map<BundleId, Reports> expected_reports;
-    for (const auto& [source, latest] : latest_copies) add_reports(latest.second, expected_reports[source.first]);
+    const auto serialize_state = [](ledger::SiteLog log) {
+      log.clear_outages();
+      return log.SerializeAsString();
+    };
+    std::map<BundleId, std::set<std::string>> latest_states;
+    for (const auto& [source, latest] : latest_copies) {
+      add_reports(latest.second, expected_reports[source.first]);
+      latest_states[source.first].insert(serialize_state(latest.second.site_log()));
+    }
     for (const auto& [id, expected] : expected_reports) {
       Reports actual;
-      add_reports(ledger_.read_record(id), actual);
+      const ledger::BundleRecord record = ledger_.read_record(id);
+      add_reports(record, actual);
+      EXPECT_THAT(latest_states[id], testing::Contains(serialize_state(record.site_log())));
+      for (const ledger::SiteOutage& outage : record.site_log().outages())
+        EXPECT_THAT(known_outages[id], testing::Contains(outage.SerializeAsString()));
       EXPECT_EQ(actual, expected) << "subscriber " << to_underlying(id);
     }
   }

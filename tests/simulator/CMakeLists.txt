@@ -58,7 +58,8 @@ foreach(name late_router_lacks_route_briefly dead_hash_bucket_ends_after_router_
   add_test(NAME Simulator.LosesUncountedPackets/${name}
     COMMAND stackbond-lab simulate-plan --count 32 --jobs 4 ${CMAKE_CURRENT_SOURCE_DIR}/failing_plans/${name}.json)
   set_tests_properties(Simulator.LosesUncountedPackets/${name} PROPERTIES LABELS simulator PROCESSORS 4
-    PASS_REGULAR_EXPRESSION "FAILED with uncounted_loss=" FAIL_REGULAR_EXPRESSION "uncounted_loss=[0-9][0-9]")
+    PASS_REGULAR_EXPRESSION "FAILED with uncounted_loss=" FAIL_REGULAR_EXPRESSION
+    "uncounted_loss=[0-9][0-9];uncounted_loss=[0-9] [a-z];FAILED with [^u];FAILED with un[^c];safety failure: [1-9]")
 endforeach()
 # A route returns to its holder, which hands over before the standby has forwarded its packets.
 add_test(NAME Simulator.KeepsOrderAfterShortRouteLoss

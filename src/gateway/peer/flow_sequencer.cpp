@@ -34,6 +34,17 @@ bool FlowSequencer::Flow::is_idle_at(const TimedPacket& packet) const {
   return passed.estimated_latest_time < packet.earliest_time + packet.clock_error - min_idle_duration;
 }
 
+// The end of a detour raises the hop limit at the core port. No route lowers it within one source.
+void FlowSequencer::Flow::record_hop_limit(SourceId packet_source, uint8_t value) {
+  const uint8_t last_value = std::exchange(last_hop_limit, value);
+  if (packet_source != source || last_value == 0 || hop_limit_trend == HopLimitTrend::varying) return;
+  if (value == last_value) {
+    hop_limit_trend = HopLimitTrend::steady;
+  } else if (value < last_value || source != SourceId::core_port) {
+    hop_limit_trend = HopLimitTrend::varying;
+  }
+}
+
 FlowSequencer::SourceId FlowSequencer::add_source(TimePoint now) {
   if (!is_tracking()) {
     clear_flows();
@@ -118,14 +129,12 @@ bool FlowSequencer::may_skip_list(const Flow& flow, SourceId source, const Timed
 }
 
 void FlowSequencer::pass_packet(Flow& flow, SourceId source, const TimedPacket& packet, bool follows_tail) {
-  if (source != flow.source) {
-    if (packet.earliest_time < (follows_tail ? flow.return_time : flow.passed.latest_time)) {
-      flow.return_time = flow.passed.latest_time;
-      return output_.drop_packet(packet);
-    }
-    flow.source = source;
-    flow.hop_limit = 0;
+  if (source != flow.source && packet.earliest_time < (follows_tail ? flow.return_time : flow.passed.latest_time)) {
+    flow.return_time = flow.passed.latest_time;
+    return output_.drop_packet(packet);
   }
+  if (has_detours_) flow.record_hop_limit(source, read_hop_limit(packet.bytes));
+  if (std::exchange(flow.source, source) != source) flow.hop_limit = 0;
   flow.hop_limit = std::max(flow.hop_limit, get_hop_limit(source, packet));
   if (flow.is_idle_at(packet)) flow.start_time = packet.earliest_time + packet.clock_error;
   flow.passed.add_packet(packet);
@@ -323,7 +332,8 @@ void FlowSequencer::release_packets(Flow& flow, SourceId source, TimePoint end_t
   STACKBOND_CHECK(first_packet != nullptr);
   const uint8_t previous_hop_limit = source == flow.source ? flow.hop_limit : 0;
   const uint8_t hop_limit = std::max(previous_hop_limit, get_hop_limit(source, *first_packet));
-  if (hop_limit > previous_hop_limit) release_detour_tail(flow, *first_packet, follows_tail);
+  if (hop_limit > previous_hop_limit && flow.may_end_detour(hop_limit))
+    release_detour_tail(flow, *first_packet, follows_tail);
   filter_list(flow, [&](SourceId packet_source, const TimedPacket& packet, uint64_t index) {
     if (packet_source != source || index >= end_index) return false;
     if (get_hop_limit(source, packet) > hop_limit) {

@@ -83,6 +83,13 @@ class FlowSequencer {
 
   struct Flow {
     [[nodiscard]] bool is_idle_at(const TimedPacket& packet) const;
+    // Call it for each packet that passes, before `source` changes.
+    void record_hop_limit(SourceId packet_source, uint8_t value);
+    // Returns whether a rise of the hop limit to `value` is the route's, as far as the flow's earlier packets show.
+    [[nodiscard]] bool may_end_detour(uint8_t value) const {
+      return hop_limit_trend == HopLimitTrend::steady ||
+             (hop_limit_trend == HopLimitTrend::unknown && value == previous_hop_limit);
+    }
 
     // Of the latest packet that has passed.
     SourceId source = SourceId::none;
@@ -106,6 +113,10 @@ class FlowSequencer {
     uint8_t hop_limit = 0;
     // At the predecessor. A lower one at the core port shows a detour.
     uint8_t previous_hop_limit = 0;
+    // That of the latest packet that has passed.
+    uint8_t last_hop_limit = 0;
+    // The sender chooses the hop limit, and may vary it.
+    enum class HopLimitTrend : uint8_t { unknown, steady, varying } hop_limit_trend = HopLimitTrend::unknown;
   };
 
   // Belongs to the packet of `queue_` with the same index.
