@@ -1,5 +1,7 @@
 // The operations under /v1/profiles.
 
+#include <climits>
+
 #include "api/conditional_write.h"
 #include "api/request_body.h"
 #include "operations/provisioning_commands.h"
@@ -36,8 +38,10 @@ ApiResponse handle_profile_read(const ApiCall& call) {
 
 ApiResponse handle_profile_change(const ApiCall& call) {
   ConditionalWrite write(call, "profile");
-  const ProfileChange change{call.argument,
-                             read_required_text(parse_body(call.request, {"text", "name", "version"}), "text")};
+  const Json body = parse_body(call.request, {"text", "name", "version"});
+  const ProfileChange change{.name = call.argument,
+                             .text = read_required_text(body, "text"),
+                             .read_version = read_integer_field(body, "version", 0, INT_MAX)};
   const SiteProfile profile = set_profile(call.acquire_context()->ledger, change, make_profile_request(write));
   write.throw_refusal();
   if (profile.version == 0) throw ApiError(409, "a later request has removed the profile of this Idempotency-Key");

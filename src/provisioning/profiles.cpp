@@ -101,6 +101,10 @@ SiteProfile set_profile(LedgerClient& client, const ProfileChange& change, const
     check_profile_room(client, change.name, text.size());
     auto record = parse_ledger_record<ledger::ProfileRecord>(entry);
     const bool is_new_version = entry.revision == 0 || record.text() != text || change.forces_new_version;
+    if (is_new_version && change.read_version.value_or(UINT64_MAX) < record.version()) {
+      throw std::runtime_error(fmt::format("profile {} has version {}, and the request has the older version {}",
+                                           change.name, record.version(), change.read_version.value_or(0)));
+    }
     const ChangeStamp stamp = client.create_stamp();
     Transaction transaction{{{entry.key, entry.revision}}};
     if (is_new_version || record.is_closed()) {

@@ -20,6 +20,8 @@ struct ProfileChange {
   std::string origin;
   // Makes a new version although the text is the same, so that the sites that have rolled it back try it again.
   bool forces_new_version = false;
+  // The version that the caller has read. A later one with another text refuses the change.
+  std::optional<uint64_t> read_version;
 };
 
 // Its state is nothing if no profile has the name.

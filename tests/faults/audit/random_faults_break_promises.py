@@ -29,7 +29,7 @@ def check_promise() -> tuple[bool, str]:
     parser.add_argument("--fault-counts", type=int, nargs=2, default=(1, 3), help="the range of each round's")
     parser.add_argument("--faults", nargs="+", help="one argument per round, in place of random faults")
     options, _ = parser.parse_known_args()
-    group = AuditGroup(options.hosts) if options.zones is None else ZonedAuditGroup(options.zones / 1000)
+    group = AuditGroup(host_count=options.hosts) if options.zones is None else ZonedAuditGroup(options.zones / 1000)
     audit = ManagedAudit(group, options.load, options.seed)
     generator = random.Random(options.seed)
     rounds = [parse_faults(text) for text in options.faults or []] or [

@@ -105,6 +105,15 @@ def check_profile_conditions(client: ApiClient) -> dict[str, object]:
     return {"a profile's conditions": statuses == [200, 412, 422, 200, 412, 412] or statuses}
 
 
+def check_profile_versions(client: ApiClient) -> dict[str, object]:
+    first, second = {"text": "#", "version": 1}, {"text": "##", "version": 1}
+    bodies = first, second, first, second
+    statuses = [client.send_request("PUT", "/v1/profiles/rural", body).status_code for body in bodies]
+    text = client.fetch_json("GET", "/v1/profiles/rural")["text"]
+    client.fetch_json("DELETE", "/v1/profiles/rural")
+    return {"a stale version": (statuses, text.strip()) == ([200, 200, 409, 200], "##") or (statuses, text)}
+
+
 def check_retries() -> tuple[bool, str]:
     group = Group(WORK_DIRECTORY)
     token = group.run_ctl("api-token add billing --role admin")["token"]
@@ -118,7 +127,7 @@ def check_retries() -> tuple[bool, str]:
     actual: dict[str, object] = {
         "no other endpoint": {entry for entry in described if entry[0] != "GET"} == {*ENDPOINTS, *MEASUREMENTS}}
     actual |= check_used_token(group, clients[0]) | check_profile_conditions(clients[0])
-    actual |= check_random_requests(group, clients)
+    actual |= check_random_requests(group, clients) | check_profile_versions(clients[0])
     return list_differences(dict.fromkeys(actual, True), actual)
 
 
