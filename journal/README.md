@@ -161,6 +161,7 @@ decision. Every author, tester and review that the journal mentions is a languag
 - [Zones on real processes](lab_zones.md)
 - [Running the whole peak in dilated time](time_dilation.md)
 - [Testing the upgrade from 0.4.0](upgrade_tests.md)
+- [Fault tests on a machine that withholds CPU time](withheld_cpu_time.md)
 
 ## Measurements, audits and reviews
 

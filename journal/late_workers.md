@@ -38,3 +38,7 @@ therefore shortens the queue only when an eighth of the late datagrams are joins
 ## Cost
 
 While its owner is late, a channel whose ingress server has failed takes 1.6 to 4 s longer to change its port, unless no channel works.
+
+**A possible loss of goodput is not settled.** The tester's script of the storm requires that 95% arrives before the storm, on workers with a quarter of a CPU. On a
+machine without builds, with one to three such runs at a time, the final code delivered 59, 66, 67, 83, 91 and 94% there, and 0248d3c6 delivered 74, 82 and over 95%. So the unchanged
+script has given no verdict on the fix, and the figures above are from a copy without that condition. It needs alternating runs, one at a time.
