@@ -42,7 +42,9 @@ class ParityGroup {
 
  private:
   void add_frames(ByteView frames) {
-    std::ranges::transform(frames, ByteView(bytes_).subspan(1), bytes_.begin() + 1, std::bit_xor<uint8_t>());
+    STACKBOND_CHECK(frames.size() < bytes_.size());
+    // g++ does not vectorize std::ranges::transform() of two ranges, whose loop tests both ends.
+    std::transform(frames.begin(), frames.end(), &bytes_[1], &bytes_[1], std::bit_xor<uint8_t>());
     size_ = std::max(size_, frames.size());
   }
 
