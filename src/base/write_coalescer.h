@@ -27,13 +27,16 @@ class WriteCoalescer {
 
   [[nodiscard]] bool empty() const { return pending_.empty(); }
 
-  // Calls `write(peer)` for each peer that is due or for which `is_large(peer)` holds. Returns the next deadline.
-  template <typename Predicate, typename Writer>
-  TimePoint write_due(TimePoint now, Predicate is_large, Writer write) {
+  // Calls `write(peer)` for each peer that is due or for which `is_large(peer)` holds. A peer for which
+  // `has_priority(peer)` holds may borrow from the budget, at the expense of the others. Returns the next deadline.
+  template <typename Predicate, typename Writer, typename PriorityPredicate = bool (*)(Peer)>
+  TimePoint write_due(
+      TimePoint now, Predicate is_large, Writer write, PriorityPredicate has_priority = [](Peer) { return false; }) {
     std::erase_if(pending_, [&](const Entry& entry) {
-      const bool has_token = budget_.try_acquire_token(now);
-      // Such a write borrows its token. Otherwise a thread with many peers would spend the budget on top of them.
-      if (!has_token && entry.deadline <= now) budget_.try_acquire_token(now + max_debt_);
+      bool has_token = budget_.try_acquire_token(now);
+      // A write at its deadline borrows too. Otherwise a thread with many peers would spend the budget on top of them.
+      if (!has_token && (entry.deadline <= now || has_priority(entry.peer)))
+        has_token = budget_.try_acquire_token(now + max_debt_);
       const bool is_due = has_token || entry.deadline <= now || is_large(entry.peer);
       if (is_due) write(entry.peer);
       return is_due;

@@ -16,7 +16,7 @@ namespace {
 // These bound the work for one descriptor in one loop iteration.
 constexpr size_t read_size = size_t{64} << 10;
 constexpr int max_accept_count = 16;
-constexpr size_t max_staged_size = size_t{64} << 10;
+constexpr size_t max_staged_size = size_t{256} << 10;
 // TCP channels can take half of RLIMIT_NOFILE, and a process has two kinds of these listeners.
 constexpr size_t descriptor_share_divisor = 8;
 constexpr size_t min_descriptor_share = 2 * size_t{max_accept_count};

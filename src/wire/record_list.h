@@ -9,6 +9,7 @@
 #include <array>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "wire/codec.h"
 
 namespace stackbond {
@@ -86,15 +87,20 @@ struct RecordList {
   }
 };
 
-// Collects records into messages. `Stream` has send_message(ByteView), like SecureStream.
+// Collects records into messages, and sends up to four of them together, because the kernel's cost per write is that of
+// about 50 KiB (journal/trunk_writes.md). `Stream` has send_message(ByteView), like SecureStream.
 template <typename Records>
 class MessageWriter {
  public:
   template <typename Record, typename Stream>
   void append_record(const Record& record, Stream& stream) {
     const size_t record_size = get_record_size(record);
-    if (size_ + record_size > max_message_size) flush(stream);
+    if (size_ + record_size > message_offsets_[last_index_] + max_message_size) start_message(stream);
     if (size_ + record_size > buffer_.size()) buffer_.resize(size_ + record_size);
+    // The buffers of a thread's many writers do not stay in the cache.
+    const size_t prefetch_end = std::min(size_ + record_size + prefetch_distance, buffer_.size());
+    for (size_t offset = size_ + prefetch_distance; offset < prefetch_end; offset += cache_line_size)
+      prefetch_line(&buffer_[offset]);
     Records::encode_record(record, MutableByteView(buffer_).subspan(size_, record_size));
     size_ += record_size;
   }
@@ -107,16 +113,32 @@ class MessageWriter {
   template <typename Stream>
   void flush(Stream& stream) {
     flushed_bytes_ += size_;
-    if (size_ > 0) stream.send_message(ByteView(buffer_).first(std::exchange(size_, 0)));
+    const size_t message_count = std::exchange(last_index_, 0) + 1;
+    message_offsets_[message_count] = std::exchange(size_, 0);
+    for (size_t index = 0; index < message_count; ++index) {
+      const size_t size = message_offsets_[index + 1] - message_offsets_[index];
+      if (size > 0) stream.send_message(ByteView(buffer_).subspan(message_offsets_[index], size));
+    }
   }
 
  private:
-  // Small enough to stay in the L2 cache between encryption and the copy to the kernel.
+  // The receiver handles a message while its plaintext is in the L2 cache. Two fit into a chunk of a PayloadArena.
   static constexpr size_t max_message_size = size_t{60} << 10;
+  static constexpr size_t max_message_count = 4;
+  static constexpr size_t prefetch_distance = 2048;
+
+  template <typename Stream>
+  void start_message(Stream& stream) {
+    if (last_index_ + 1 == max_message_count) return flush(stream);
+    message_offsets_[++last_index_] = size_;
+  }
 
   Bytes buffer_;
   size_t size_ = 0;
   uint64_t flushed_bytes_ = 0;
+  // Of the message that takes the next record, and the start of each message in `buffer_`.
+  size_t last_index_ = 0;
+  std::array<size_t, max_message_count + 1> message_offsets_{};
 };
 
 }  // namespace stackbond

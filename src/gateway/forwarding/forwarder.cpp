@@ -63,7 +63,9 @@ void Forwarder::close_shard(ShardId shard_id) {
 
 bool Forwarder::handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message, TimePoint now) {
   now_ = last_trunk_message_time_ = now;
-  GatewayTrunk& trunk = trunks_.try_emplace(stream_id, stream_id, stream, now).first->second;
+  std::unique_ptr<GatewayTrunk>& entry = trunks_[stream_id];
+  if (!entry) entry = std::make_unique<GatewayTrunk>(stream_id, stream, now);
+  GatewayTrunk& trunk = *entry;
   if (message.empty()) {
     trunk.heartbeat_time = trunk.answer_time = now;
     for (const Shard& shard : shards_) {
@@ -93,7 +95,7 @@ bool Forwarder::handle_trunk_message(StreamId stream_id, SecureStream& stream, B
 void Forwarder::remove_trunk(StreamId stream_id) {
   const auto entry = trunks_.find(stream_id);
   if (entry == trunks_.end()) return;
-  for (Shard& shard : shards_) detach_owner(shard, entry->second);
+  for (Shard& shard : shards_) detach_owner(shard, *entry->second);
   trunks_.erase(entry);
 }
 
@@ -101,6 +103,12 @@ void Forwarder::find_bundles(std::span<const ByteView> packets) {
   addresses_.find_destinations(packets, packet_bundles_);
   for (const FencedBundle* bundle : packet_bundles_) {
     if (bundle != nullptr) prefetch_line(&bundle->id);
+  }
+  packet_flows_.resize(packets.size());
+  for (size_t index = 0; index < packets.size(); ++index) {
+    const FlowIdentity flow = identify_flow(packets[index]);
+    flow_history_.prefetch_flow(flow.hash);
+    packet_flows_[index] = {flow.hash, is_voice_packet(flow, packets[index].size())};
   }
 }
 
@@ -134,8 +142,8 @@ void Forwarder::handle_core_packets(std::span<const ByteView> packets, ByteView 
     } else {
       budget_.count_downstream_packets(1);
       overload_.count_downstream_packet(bundle->id, packet.size());
-      flow_history_.record_time(identify_flow(packet).hash, end_time);
-      forward_packet(shard, *bundle, packet);
+      flow_history_.record_time(packet_flows_[index].hash, end_time);
+      forward_packet(shard, *bundle, packet, packet_flows_[index].is_voice);
     }
   }
 }
@@ -153,7 +161,7 @@ void Forwarder::forward_packets(std::span<const ByteView> packets) {
   find_bundles(packets);
   for (size_t index = 0; index < packets.size(); ++index) {
     if (FencedBundle* const bundle = packet_bundles_[index]) {
-      forward_packet(get_shard(*bundle), *bundle, packets[index]);
+      forward_packet(get_shard(*bundle), *bundle, packets[index], packet_flows_[index].is_voice);
     } else {
       ++counters_[GatewayCounter::unknown_destination_packets];
     }
@@ -161,10 +169,10 @@ void Forwarder::forward_packets(std::span<const ByteView> packets) {
 }
 
 bool Forwarder::has_full_trunk() const {
-  return std::ranges::any_of(trunks_, [](const auto& entry) { return entry.second.queue_count > 0; });
+  return std::ranges::any_of(trunks_, [](const auto& entry) { return entry.second->queue_count > 0; });
 }
 
-void Forwarder::forward_packet(Shard& shard, FencedBundle& bundle, ByteView packet) {
+void Forwarder::forward_packet(Shard& shard, FencedBundle& bundle, ByteView packet, bool is_voice) {
   capture_.record_packet(bundle.id, bundle.epoch, /*is_upstream=*/false, packet);
   bundle.mark_changed();
   if (packet.size() > max_packet_size) [[unlikely]] {
@@ -177,6 +185,7 @@ void Forwarder::forward_packet(Shard& shard, FencedBundle& bundle, ByteView pack
     downstream_.start_hold(bundle, BundleQueue::State::unclaimed, now_);
   }
   downstream_.send_packet(bundle, packet, now_);
+  if (is_voice && bundle.trunk != nullptr) bundle.trunk->mark_call();
 }
 
 void Forwarder::count_core_drops(const CoreDrops& drops) {
@@ -236,40 +245,51 @@ void Forwarder::poll_attachments(Shard& shard) {
   }
   if (shard.waiting_signals.empty() || shard.state != ShardState::open) return;
   for (const auto& [stream_id, signal] : std::exchange(shard.waiting_signals, {})) {
-    dispatch_signal(trunks_.at(stream_id), signal);
+    dispatch_signal(*trunks_.at(stream_id), signal);
   }
 }
 
 TimePoint Forwarder::flush_trunks() {
-  for (auto& [stream_id, trunk] : trunks_) {
-    downstream_.drain_trunk(trunk);
-    if (!trunk.writer.empty() && !std::exchange(trunk.is_pending, true)) pending_trunks_.add_peer(stream_id);
+  for (const auto& [stream_id, trunk] : trunks_) prefetch_object(*trunk);
+  for (const auto& [stream_id, trunk] : trunks_) {
+    downstream_.drain_trunk(*trunk);
+    if (!trunk->writer.empty() && !std::exchange(trunk->is_pending, true)) pending_trunks_.add_peer(stream_id);
   }
   // No more packets can join a message that has filled the window.
   const auto is_window_full = [this](StreamId stream_id) {
-    const auto entry = trunks_.find(stream_id);
-    return entry != trunks_.end() && !entry->second.has_window();
+    const GatewayTrunk* const trunk = find_trunk(stream_id);
+    return trunk != nullptr && !trunk->has_window();
   };
-  const TimePoint deadline = pending_trunks_.write_due(now_, is_window_full, [this](StreamId stream_id) {
-    const auto entry = trunks_.find(stream_id);
-    if (entry == trunks_.end()) return;
-    entry->second.is_pending = false;
-    entry->second.writer.flush(entry->second.stream);
-  });
-  for (auto& [stream_id, trunk] : trunks_) {
-    trunk.window.record_sent(trunk.writer.get_flushed_bytes(), trunk.queue_count > 0, now_);
-    trunk.load_reporter.update_report({overload_.get_share().up_packet_rate, trunk.queued_cost}, trunk.stream, now_);
+  const auto write_records = [this](StreamId stream_id) {
+    GatewayTrunk* const trunk = find_trunk(stream_id);
+    if (trunk == nullptr) return;
+    trunk->is_pending = false;
+    trunk->writer.flush(trunk->stream);
+  };
+  const auto has_unsent_call = [this](StreamId stream_id) {
+    const GatewayTrunk* const trunk = find_trunk(stream_id);
+    return trunk != nullptr && trunk->has_unsent_call();
+  };
+  const TimePoint deadline = pending_trunks_.write_due(now_, is_window_full, write_records, has_unsent_call);
+  for (const auto& [stream_id, trunk] : trunks_) {
+    trunk->window.record_sent(trunk->writer.get_flushed_bytes(), trunk->queue_count > 0, now_);
+    trunk->load_reporter.update_report({overload_.get_share().up_packet_rate, trunk->queued_cost}, trunk->stream, now_);
   }
   return deadline;
 }
 
+GatewayTrunk* Forwarder::find_trunk(StreamId stream_id) const {
+  const auto entry = trunks_.find(stream_id);
+  return entry == trunks_.end() ? nullptr : entry->second.get();
+}
+
 size_t Forwarder::count_trunks_silent_since(TimePoint time) const {
-  return std::ranges::count_if(trunks_, [&](const auto& entry) { return entry.second.heartbeat_time < time; });
+  return std::ranges::count_if(trunks_, [&](const auto& entry) { return entry.second->heartbeat_time < time; });
 }
 
 TimePoint Forwarder::find_unhandled_time() const {
   TimePoint time = no_deadline;
-  for (const auto& [stream_id, trunk] : trunks_) time = std::min(time, trunk.window.get_unhandled_time());
+  for (const auto& [stream_id, trunk] : trunks_) time = std::min(time, trunk->window.get_unhandled_time());
   return time;
 }
 
@@ -277,7 +297,7 @@ void Forwarder::fill_status(management::GatewayStatus& status) const {
   path_.fill_status(status);
   for (const auto& [stream_id, trunk] : trunks_) {
     status.set_trunk_count(status.trunk_count() + 1);
-    status.set_bundle_count(status.bundle_count() + static_cast<uint32_t>(trunk.bundles.size()));
+    status.set_bundle_count(status.bundle_count() + static_cast<uint32_t>(trunk->bundles.size()));
   }
 }
 

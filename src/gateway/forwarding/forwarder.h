@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <deque>
 #include <functional>
 #include <map>
@@ -167,12 +168,17 @@ class Forwarder {
     Replicator replicator{fence};
   };
 
+  struct PacketFlow {
+    uint64_t hash = 0;
+    bool is_voice = false;
+  };
+
   Shard& get_shard(ShardId shard_id);
   Shard& get_shard(const FencedBundle& bundle) { return *shards_by_id_[to_underlying(bundle.shard_id)]; }
-  // Fills `packet_bundles_`.
+  // Fills `packet_bundles_` and `packet_flows_`.
   void find_bundles(std::span<const ByteView> packets);
   void report_oversized_packet(ByteView packet);
-  void forward_packet(Shard& shard, FencedBundle& bundle, ByteView packet);
+  void forward_packet(Shard& shard, FencedBundle& bundle, ByteView packet, bool is_voice);
   void count_share_drops(FencedBundle& bundle, uint64_t count);
   void poll_lease(Shard& shard);
   void poll_attachments(Shard& shard);
@@ -181,6 +187,7 @@ class Forwarder {
     return path_.has_failed() && path_failure_time_ <= now_ - timing::resume_limit;
   }
   TimePoint flush_trunks();
+  [[nodiscard]] GatewayTrunk* find_trunk(StreamId stream_id) const;
 
   // forwarder_records.cpp
   void prefetch_record_bundles(const GatewayTrunk& trunk, ByteView message);
@@ -265,7 +272,8 @@ class Forwarder {
   UpstreamWriter upstream_;
   DownstreamSender downstream_;
   FlowHistory flow_history_;
-  std::map<StreamId, GatewayTrunk> trunks_;
+  // Each poll visits all, and the cache misses of an array overlap.
+  boost::container::flat_map<StreamId, std::unique_ptr<GatewayTrunk>> trunks_;
   WriteCoalescer<StreamId> pending_trunks_{{.write_interval = 250us, .max_delay = 3500us}};
   BacklogRotation backlogs_;
   std::deque<Shard> shards_;
@@ -288,6 +296,7 @@ class Forwarder {
   // Scratch space for prefetching.
   std::vector<BundleId> record_bundle_ids_;
   std::vector<FencedBundle*> packet_bundles_;
+  std::vector<PacketFlow> packet_flows_;
 };
 
 }  // namespace stackbond

@@ -64,7 +64,7 @@ void Forwarder::detach_owners(Shard& shard, std::optional<AttachmentState> state
   for (auto entry = shard.attachments.begin(); entry != shard.attachments.end();) {
     const auto [stream_id, attachment] = *entry++;
     if (state && attachment.state != state) continue;
-    GatewayTrunk& trunk = trunks_.at(stream_id);
+    GatewayTrunk& trunk = *trunks_.at(stream_id);
     detach_owner(shard, trunk);
     trunk.send_signal({kind, shard.fence.get_shard_id(), attachment.token});
   }
@@ -75,7 +75,7 @@ void Forwarder::suspend_shard(ShardId shard_id, TimePoint now, Duration timeout)
   shard.state = ShardState::suspending;
   shard.suspension_deadline = now + timeout;
   for (auto& [stream_id, attachment] : shard.attachments) {
-    GatewayTrunk& trunk = trunks_.at(stream_id);
+    GatewayTrunk& trunk = *trunks_.at(stream_id);
     // A handover does not wait for a silent owner.
     if (timeout == 0s || now - trunk.answer_time > trunk::silence_timeout) continue;
     attachment.state = AttachmentState::suspending;

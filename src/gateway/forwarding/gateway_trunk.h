@@ -28,6 +28,10 @@ struct GatewayTrunk {
 
   [[nodiscard]] bool has_window() const { return window.is_open(writer.get_appended_bytes()); }
 
+  // The latest record is a call's packet.
+  void mark_call() { call_end_bytes = writer.get_appended_bytes(); }
+  [[nodiscard]] bool has_unsent_call() const { return call_end_bytes > writer.get_flushed_bytes(); }
+
   void answer_heartbeat(TimePoint now) {
     if (queue_count == 0 || round_remaining_cost <= 0) {
       round_start_time = now;
@@ -40,6 +44,7 @@ struct GatewayTrunk {
 
   StreamId stream_id;
   SecureStream& stream;
+  uint64_t call_end_bytes = 0;
   MessageWriter<trunk::GatewayRecords> writer;
   TrunkWindow window;
   // The bundles whose packets wait for the window, their number, and the cost of their flows.

@@ -19,9 +19,8 @@ constexpr Duration max_path_round_trip = 60ms;
 
 void TrunkWindow::record_sent(uint64_t sent_bytes, bool is_limited, TimePoint now) {
   round_.is_limited = round_.is_limited || is_limited;
-  if (sent_bytes > (transmissions_.empty() ? handled_bytes_ : transmissions_.back().end)) {
+  if (sent_bytes > std::max(std::exchange(sent_bytes_, sent_bytes), handled_bytes_))
     transmissions_.push_back({sent_bytes, now});
-  }
 }
 
 bool TrunkWindow::record_credit(const trunk::Credit& credit, TimePoint now) {

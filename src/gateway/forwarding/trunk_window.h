@@ -61,6 +61,7 @@ class TrunkWindow {
   size_t size_ = initial_size;
   size_t recent_size_ = initial_size;
   uint64_t handled_bytes_ = 0;
+  uint64_t sent_bytes_ = 0;
   std::deque<Transmission> transmissions_;
   Duration min_round_trip_ = 1s;
   // As of the latest round. It follows a route that has become longer.

@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/time.h"
 
 namespace stackbond {
@@ -18,6 +19,8 @@ class FlowHistory {
     Line& line = lines_[flow_hash % line_count];
     for (const size_t index : get_slot_indexes(flow_hash)) line.times[index] = std::max(line.times[index], time);
   }
+
+  void prefetch_flow(uint64_t flow_hash) const { prefetch_line(&lines_[flow_hash % line_count]); }
 
   // Returns an upper bound of the times that were recorded for `flow_hash`.
   [[nodiscard]] TimePoint get_time(uint64_t flow_hash) const {
