@@ -51,9 +51,9 @@ class Gateway::Impl {
     if (options_.thread_index == 0) register_gateway(0);
   }
 
-  void handle_core_packets(std::span<const ByteView> packets, ByteView next_bytes) {
+  void handle_core_packets(std::span<const ByteView> packets, std::span<const ByteView> next_ranges) {
     if (!packets.empty()) context_.last_core_packet_time = no_deadline;
-    context_.forwarder.handle_core_packets(packets, next_bytes);
+    context_.forwarder.handle_core_packets(packets, next_ranges);
   }
 
   // A stopping gateway's accounts must stop changing. These packets are within its outage.
@@ -391,8 +391,8 @@ Gateway::Gateway(GatewayOptions options, Store& store, StreamTransport& streams,
 
 Gateway::~Gateway() = default;
 
-void Gateway::handle_core_packets(std::span<const ByteView> packets, ByteView next_bytes) {
-  impl_->handle_core_packets(packets, next_bytes);
+void Gateway::handle_core_packets(std::span<const ByteView> packets, std::span<const ByteView> next_ranges) {
+  impl_->handle_core_packets(packets, next_ranges);
 }
 
 void Gateway::count_core_drops(const CoreDrops& drops) { impl_->count_core_drops(drops); }

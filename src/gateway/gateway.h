@@ -95,8 +95,8 @@ class Gateway {
   Gateway& operator=(const Gateway&) = delete;
   ~Gateway();
 
-  // `packets` are IP packets from the core. The memory of the next batch, `next_bytes`, loads while they are copied.
-  void handle_core_packets(std::span<const ByteView> packets, ByteView next_bytes = {});
+  // `packets` are IP packets from the core. The memory of the next batch, `next_ranges`, loads while they are copied.
+  void handle_core_packets(std::span<const ByteView> packets, std::span<const ByteView> next_ranges = {});
   void handle_core_packet(ByteView packet) { handle_core_packets({&packet, 1}); }
   void count_core_drops(const CoreDrops& drops);
   // `lag` is at least the age of the oldest packet that waits at the core port. A handover and a shutdown wait for it.

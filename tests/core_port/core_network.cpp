@@ -115,7 +115,7 @@ std::vector<Bytes> CoreNetworkTest::read_packets(size_t count, size_t thread_ind
   std::vector<Bytes> packets;
   EventLoop loop;
   loop.add_reader(port.get_descriptor(), [&] {
-    return port.read_packets(8, [&](std::span<const ByteView> batch, ByteView /*next_bytes*/) {
+    return port.read_packets(8, [&](std::span<const ByteView> batch, auto /*next_ranges*/) {
       for (const ByteView packet : batch) packets.emplace_back(packet.begin(), packet.end());
     });
   });

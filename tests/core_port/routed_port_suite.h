@@ -64,7 +64,7 @@ inline void RoutedPortTest::expect_tcp_download(const char* core_address, const 
   loop.add_reader(device.get_descriptor(),
                   [&] { return device.read_packets(64, [&](ByteView packet) { write_packet(packet); }); });
   loop.add_reader(port.get_descriptor(), [&] {
-    return port.read_packets(64, [&](std::span<const ByteView> packets, ByteView /*next_bytes*/) {
+    return port.read_packets(64, [&](std::span<const ByteView> packets, auto /*next_ranges*/) {
       for (const ByteView packet : packets) {
         max_size = std::max(max_size, packet.size());
         device.write_packet(packet);

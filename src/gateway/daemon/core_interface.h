@@ -9,8 +9,8 @@ namespace stackbond {
 // A core port that also reads the downstream packets.
 class CoreInterface : public CorePort {
  public:
-  // The packets are valid during the call, which should prefetch `next_bytes`.
-  using BatchHandler = std::function<void(std::span<const ByteView> packets, ByteView next_bytes)>;
+  // The packets are valid during the call, which should prefetch `next_ranges`.
+  using BatchHandler = std::function<void(std::span<const ByteView> packets, std::span<const ByteView> next_ranges)>;
 
   // Readable while downstream packets are queued.
   [[nodiscard]] virtual int get_descriptor() const = 0;

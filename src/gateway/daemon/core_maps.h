@@ -16,6 +16,10 @@ enum {
   max_batch_frame_count = 16,
   max_frame_packet_size = 1500,
   reserved_filter_bit_count = 4096,
+  max_cpu_ring_packet_size = 1536,
+  cpu_ring_alignment = 64,
+  // The bytes of packets that a core_cpu_ring holds for each of its records.
+  cpu_ring_bytes_per_record = 256,
 };
 
 static const __u64 core_probe_marker = 0x9d536270726f6265;
@@ -92,8 +96,10 @@ struct core_thread {
   // Geneve datagrams that are malformed or come from another address. Only thread 0 has any.
   __u64 rejected_count;
   __u64 has_drops;
+  // Not 0 while the thread reads its rings without a wake-up. Only then do packets take the CPUs' rings.
+  __u64 is_polling;
   // One bit for each slot whose counts may not be 0.
-  __u64 dropping_slots[max_core_slot_count / 64 + 3];
+  __u64 dropping_slots[max_core_slot_count / 64 + 2];
 };
 
 // An upstream packet of a batch. The last two fields are the end of its Ethernet frame.
@@ -103,7 +109,7 @@ struct __attribute__((aligned(64))) core_frame {
   __u8 packet[max_frame_packet_size];
 };
 
-// Precedes each IP packet in a ring.
+// Precedes each IP packet in a thread's shared ring. One with the size 0 only wakes the thread.
 struct ring_record {
   __u32 bundle_id;
   __u16 size;
@@ -114,5 +120,24 @@ struct ring_record {
   // CLOCK_MONOTONIC.
   __u64 arrival_time_ns;
 };
+
+// The packets that one CPU has received for one thread, which needs no lock. The header is followed by a ring of
+// ring_record, a ring of their packets, and max_cpu_ring_packet_size bytes so that no packet wraps.
+struct __attribute__((aligned(64))) core_cpu_ring {
+  // Sums of get_cpu_ring_increment().
+  __u64 write_position;
+  __u64 read_position;
+};
+
+// A position counts bytes in its upper half, and records in its lower half.
+static inline __attribute__((always_inline)) __u64 get_cpu_ring_increment(__u64 packet_size) {
+  return ((packet_size + cpu_ring_alignment - 1) & ~(__u64)(cpu_ring_alignment - 1)) << 32 | 1;
+}
+
+// Returns the offset of the packet at `position` in a core_cpu_ring for `ring_size` bytes of packets.
+static inline __attribute__((always_inline)) __u64 get_cpu_ring_packet_offset(__u64 ring_size, __u64 position) {
+  return sizeof(struct core_cpu_ring) + ring_size / cpu_ring_bytes_per_record * sizeof(struct ring_record) +
+         (position >> 32 & (ring_size - cpu_ring_alignment));
+}
 
 // NOLINTEND(modernize-avoid-c-arrays, readability-identifier-naming)

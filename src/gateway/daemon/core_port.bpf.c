@@ -50,13 +50,15 @@ enum verdict {
   verdict_foreign
 };
 // The flags of steer_packet(). The two lowest bits are the ECN field of an outer header.
-enum { outer_ecn_mask = 3, flag_lookup_only = 4, flag_redirected = 8 };
+enum { outer_ecn_mask = 3, flag_redirected = 4 };
 // Results of the kernel's dev_queue_xmit() for a packet that a qdisc or the device has accepted.
 enum { transmit_success = 0, transmit_congested = 2 };
 
 // The gateway sets these before it loads the programs.
 const volatile __u32 thread_count = 1;
 const volatile __u32 ring_size = 0;
+// A power of two.
+const volatile __u32 cpu_ring_size = 0;
 const volatile __u32 slot_count = 1;
 // Thread I has the token first_probe_token + I.
 const volatile __u64 first_probe_token = 0;
@@ -76,6 +78,13 @@ struct {
   __uint(key_size, sizeof(__u32));
   __uint(value_size, sizeof(__u32));
 } rings SEC(".maps");
+
+// The core_cpu_ring of CPU C and thread T is at C * thread_count + T.
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(map_flags, BPF_F_MMAPABLE);
+  __uint(key_size, sizeof(__u32));
+} cpu_rings SEC(".maps");
 
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY);
@@ -205,11 +214,47 @@ __noinline int copy_to_ring(struct __sk_buff* packet, __u32 ring_index, __u32 of
   void* ring = find_element(&rings, ring_index);
   if (!ring) return 0;
   const __u64 size = (union record_word){.bits = record_bits}.fields.size;
+  // No later record may have been complete before this time: see PacketMerger.
+  const __u64 arrival_time_ns = bpf_ktime_get_ns();
   __u64* record = reserve_packet_record(ring, sizeof(struct ring_record), packet, offset, size);
   if (!record) return 0;
   record[0] = record_bits;
-  record[1] = bpf_ktime_get_ns();
+  record[1] = arrival_time_ns;
   bpf_ringbuf_submit(record, 0);
+  return 1;
+}
+
+// Returns 0 if this CPU's ring has no room. Software interrupts are disabled, so nothing else writes that ring.
+__noinline int copy_to_cpu_ring(struct __sk_buff* packet, __u32 thread_index, __u32 offset, __u64 record_bits) {
+  struct core_cpu_ring* ring = find_element(&cpu_rings, bpf_get_smp_processor_id() * thread_count + thread_index);
+  const __u64 size = (union record_word){.bits = record_bits}.fields.size;
+  // The verifier must see that the size is not 0.
+  __u64 last_index = size - 1;
+  barrier_var(last_index);
+  if (!ring || last_index >= max_cpu_ring_packet_size) return 0;
+  const __u64 record_count = cpu_ring_size / cpu_ring_bytes_per_record;
+  const __u64 position = ring->write_position;
+  const __u64 increment = get_cpu_ring_increment(size);
+  const __u64 backlog = position - *(volatile __u64*)&ring->read_position;
+  if ((backlog + increment) >> 32 > cpu_ring_size || (__u32)backlog >= record_count) return 0;
+  bpf_skb_load_bytes(packet, offset, (char*)ring + get_cpu_ring_packet_offset(cpu_ring_size, position), last_index + 1);
+  __u64* record = (__u64*)((struct ring_record*)(ring + 1) + (position & (record_count - 1)));
+  record[0] = record_bits;
+  record[1] = bpf_ktime_get_ns();
+  // A full barrier.
+  __sync_lock_test_and_set(&ring->write_position, position + increment);
+  return 1;
+}
+
+// Returns 0 if the packet must take the thread's shared `ring`.
+static __always_inline int pass_to_polling_thread(struct __sk_buff* packet, __u32 offset, union record_word record,
+                                                  __u32 thread_index, struct core_thread* thread, void* ring) {
+  const volatile __u64* is_polling = &thread->is_polling;
+  if (!*is_polling || !copy_to_cpu_ring(packet, thread_index, offset, record.bits)) return 0;
+  if (*is_polling) return 1;
+  // The thread may have looked at this CPU's ring for the last time.
+  __u64 empty_record[2] = {};
+  bpf_ringbuf_output(ring, empty_record, sizeof empty_record, BPF_RB_FORCE_WAKEUP);
   return 1;
 }
 
@@ -341,9 +386,18 @@ static __always_inline int is_tcp_aggregate(const union ip_header* header, __u32
   return is_tcp && segment_size > 0 && segment_size <= max_segment_size && size <= max_record_size;
 }
 
-// Takes the IP packet of `size` bytes at `offset`, if it is a probe or belongs to a bundle. With flag_lookup_only it
-// takes only a probe.
-__noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, __u32 segment_size, __u32 flags) {
+// No helper returns the state of a checksum, so this excludes the other three. The increment turns CHECKSUM_NONE into
+// CHECKSUM_UNNECESSARY, so the host must not get the packet afterwards. The query succeeds for that state, and the
+// update for CHECKSUM_COMPLETE.
+static __always_inline int has_partial_checksum(struct __sk_buff* packet) {
+  bpf_csum_level(packet, BPF_CSUM_LEVEL_INC);
+  return bpf_csum_level(packet, BPF_CSUM_LEVEL_QUERY) < 0 && bpf_csum_update(packet, 0) < 0;
+}
+
+// Takes the IP packet of `size` bytes at `offset`, if it is a probe or belongs to a bundle. With `leaves_offloads`, it
+// leaves a bundle's packet that has segments or a partial checksum.
+static __always_inline int route_packet(struct __sk_buff* packet, __u32 offset, __u32 size, __u32 segment_size,
+                                        __u32 flags, const int leaves_offloads) {
   union ip_header header = {};
   // Aligned for the same reason as in find_element().
   struct __attribute__((aligned(8))) {
@@ -378,7 +432,7 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
   if (is_probe) return take_foreign_probe(packet, offset, size, &probe);
   if (slot_index == 0) return verdict_unassigned;
   const __u32 count = count_segments(packet, size, segment_size);
-  if (flags & flag_lookup_only) {
+  if (leaves_offloads && (segment_size > 0 || has_partial_checksum(packet))) {
     __sync_fetch_and_add(&slot->redirected_count, count);
     return is_tcp_aggregate(&header, size, segment_size) ? verdict_tcp_aggregate : verdict_offloaded;
   }
@@ -408,28 +462,22 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
   const __u32 outer_ecn = flags & outer_ecn_mask;
   if (outer_ecn == ecn_congested || (outer_ecn == ecn_capable_1 && ecn == ecn_capable_0)) record.fields.ecn = outer_ecn;
   if ((outer_ecn == ecn_congested && ecn == ecn_not_capable) || size > max_record_size ||
-      segment_size > max_segment_size || !copy_to_ring(packet, thread_index, offset, record.bits)) {
+      segment_size > max_segment_size ||
+      !((segment_size == 0 && pass_to_polling_thread(packet, offset, record, thread_index, thread, ring)) ||
+        copy_to_ring(packet, thread_index, offset, record.bits))) {
     count_drops(slot_index, slot, 0, count);
   }
   return verdict_taken;
 }
 
-// No helper returns the state of a checksum, so this excludes the other three. The query succeeds for
-// CHECKSUM_UNNECESSARY, and the update for CHECKSUM_COMPLETE. An increment turns CHECKSUM_NONE into the former.
-static __always_inline int has_partial_checksum(struct __sk_buff* packet) {
-  if (bpf_csum_level(packet, BPF_CSUM_LEVEL_QUERY) >= 0 || bpf_csum_update(packet, 0) >= 0) return 0;
-  bpf_csum_level(packet, BPF_CSUM_LEVEL_INC);
-  if (bpf_csum_level(packet, BPF_CSUM_LEVEL_QUERY) < 0) return 1;
-  bpf_csum_level(packet, BPF_CSUM_LEVEL_DEC);
-  return 0;
+__noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, __u32 segment_size, __u32 flags) {
+  return route_packet(packet, offset, size, segment_size, flags, /*leaves_offloads=*/0);
 }
 
 // Takes a packet that is as it would be on the wire. Only the kernel knows where a partial checksum starts, and how it
 // has coalesced packets. It undoes what a device cannot offload, on this CPU and before the next packet.
 static __always_inline int select_packet(struct __sk_buff* packet, __u32 offset) {
-  const __u32 segment_size = packet->gso_size;
-  const __u32 flags = segment_size > 0 || has_partial_checksum(packet) ? flag_lookup_only : 0;
-  return steer_packet(packet, offset, packet->len - offset, segment_size, flags);
+  return route_packet(packet, offset, packet->len - offset, packet->gso_size, 0, /*leaves_offloads=*/1);
 }
 
 static __always_inline int redirect_packet(int verdict) {

@@ -12,6 +12,7 @@
 #include "gateway/daemon/carrier_monitor.h"
 #include "gateway/daemon/core_link.h"
 #include "gateway/daemon/destination_table.h"
+#include "gateway/daemon/packet_merger.h"
 #include "gateway/daemon/qdisc_monitor.h"
 #include "monitoring/bird_monitor.h"
 #include "net/bpf/ring_reader.h"
@@ -27,10 +28,6 @@ static_assert(CorePortSet::max_thread_count == max_core_thread_count);
 
 // A router's new Ethernet address applies within this time.
 constexpr Duration link_refresh_interval = 100ms;
-// Two batches stay in the L1 cache.
-constexpr size_t read_batch_size = size_t{8} << 10;
-// Of one iteration. The next one will hardly find the ring empty.
-constexpr size_t min_busy_backlog_size = size_t{8} << 10;
 // With receive packet steering, the filter of a TUN device may run after a write has returned.
 constexpr int max_unfiltered_write_count = 2;
 
@@ -153,15 +150,12 @@ class CorePortSet::Port final : public CoreInterface {
   Port(State& state, size_t thread_index, uint32_t ring_size)
       : state_(state),
         thread_index_(thread_index),
-        ring_(state.programs.get_ring_descriptor(thread_index), ring_size),
+        merger_(state.programs, thread_index, ring_size),
         probe_ring_(state.programs.get_probe_ring_descriptor(thread_index), CorePrograms::probe_ring_size),
         epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll descriptor")),
         carrier_(state.link->get_interface_indexes()) {
-    for (const int descriptor :
-         {state.programs.get_ring_descriptor(thread_index), state.programs.get_probe_ring_descriptor(thread_index)}) {
-      epoll_event event{.events = EPOLLIN};
-      check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event), "cannot watch a BPF ring buffer");
-    }
+    watch_ring(EPOLL_CTL_ADD, state.programs.get_ring_descriptor(thread_index));
+    watch_ring(EPOLL_CTL_ADD, state.programs.get_probe_ring_descriptor(thread_index));
     set_thread_share(0, share_burst_duration);
     unfiltered_write_counts_.resize(state.link->get_router_count());
   }
@@ -254,40 +248,49 @@ class CorePortSet::Port final : public CoreInterface {
 
   bool read_packets(size_t max_count, const BatchHandler& handle_batch) override {
     size_t count = 0;
-    ByteView next_bytes;
-    const bool is_busy = ring_.get_backlog_size() >= min_busy_backlog_size;
+    std::span<const ByteView> next_ranges;
     const auto flush_input = [&] {
-      if (!input_.empty()) handle_batch(input_, std::exchange(next_bytes, {}));
+      if (!input_.empty()) handle_batch(input_, std::exchange(next_ranges, {}));
       count += input_.size();
       input_.clear();
       arrival_times_ns_.clear();
       buffer_used_size_ = 0;
     };
-    const auto read_ring = [&](RingReader& ring) {
-      bool has_more = true;
-      while (has_more && count < max_count) {
-        const ByteView batch_bytes = ring.take_unloaded_bytes(read_batch_size);
-        prefetch_memory(batch_bytes.data(), batch_bytes.size());
-        next_bytes = ring.take_unloaded_bytes(2 * read_batch_size);
-        has_more = ring.read_records<ring_record>(read_batch_size, [&](const ring_record& record, ByteView bytes) {
-          append_input(record, bytes, flush_input);
-        });
-        flush_input();
+    const bool is_bypassed = is_filter_bypassed();
+    bool has_probes = true;
+    while (has_probes && count < max_count) {
+      has_probes = probe_ring_.read_batch<ring_record>([&](const ring_record& record, ByteView bytes) {
+        is_bypassed ? count_discarded_probe() : append_input(record, bytes, flush_input);
+      });
+      flush_input();
+    }
+    probe_ring_.release_batch();
+    if (has_probes) return true;
+
+    merger_.start_reading();
+    merger_.read_batch(batch_);
+    for (const ByteView range : batch_.prefetch_ranges) prefetch_memory(range.data(), range.size());
+    bool is_last_batch = false;
+    while (!batch_.entries.empty() && !is_last_batch) {
+      is_last_batch = count + batch_.entries.size() >= max_count;
+      if (!is_last_batch) {
+        merger_.read_batch(next_batch_);
+        next_ranges = next_batch_.prefetch_ranges;
       }
-      // A busy thread is about to poll again, and needs no wake-up.
-      is_busy ? ring.release_batch_and_keep_polling() : ring.release_batch();
-      return has_more;
-    };
-    if (!is_filter_bypassed()) return read_ring(probe_ring_) || read_ring(ring_);
-    discard_probes();
-    return read_ring(ring_);
+      for (const auto& [record, data] : batch_.entries) append_input(record, {data, record.size}, flush_input);
+      flush_input();
+      std::swap(batch_, next_batch_);
+    }
+    // A modification makes epoll poll the ring.
+    if (merger_.finish_reading()) watch_ring(EPOLL_CTL_MOD, state_.programs.get_ring_descriptor(thread_index_));
+    return is_last_batch && merger_.get_backlog_size() > 0;
   }
 
   [[nodiscard]] std::optional<TimePoint> find_arrival_time(size_t packet_index) const override {
     return state_.programs.decode_kernel_time(arrival_times_ns_[packet_index]);
   }
 
-  [[nodiscard]] size_t get_backlog_size() const override { return ring_.get_backlog_size(); }
+  [[nodiscard]] size_t get_backlog_size() const override { return merger_.get_backlog_size(); }
 
   void take_drops(const std::function<void(const CoreDrops&)>& handle_drops) override {
     if (state_.has_link_error) std::rethrow_exception(state_.link_error);
@@ -306,6 +309,11 @@ class CorePortSet::Port final : public CoreInterface {
   }
 
  private:
+  void watch_ring(int operation, int ring_descriptor) const {
+    epoll_event event{.events = EPOLLIN};
+    check_system_call(epoll_ctl(epoll_.get(), operation, ring_descriptor, &event), "cannot watch a BPF ring buffer");
+  }
+
   const AddressPolicy& get_policy() {
     if (const uint64_t version = state_.policy_version; version != policy_version_) {
       const std::scoped_lock lock(state_.mutex);
@@ -326,15 +334,12 @@ class CorePortSet::Port final : public CoreInterface {
   }
 
   // Without probes the thread stops writing, and its shards move to a gateway whose filter works.
-  void discard_probes() {
-    probe_ring_.read_records<ring_record>(CorePrograms::probe_ring_size, [&](const ring_record&, ByteView) {
-      if (!std::has_single_bit(++discarded_probe_count_)) return;
-      spdlog::error(
-          "the core path counts as down, because a tc filter with a priority below 47 or a tcx program bypasses the "
-          "deadline filter: discarded_probes={}",
-          discarded_probe_count_);
-    });
-    probe_ring_.release_batch();
+  void count_discarded_probe() {
+    if (!std::has_single_bit(++discarded_probe_count_)) return;
+    spdlog::error(
+        "the core path counts as down, because a tc filter with a priority below 47 or a tcx program bypasses the "
+        "deadline filter: discarded_probes={}",
+        discarded_probe_count_);
   }
 
   template <typename Flusher>
@@ -362,7 +367,9 @@ class CorePortSet::Port final : public CoreInterface {
 
   State& state_;
   size_t thread_index_;
-  RingReader ring_;
+  PacketMerger merger_;
+  PacketMerger::Batch batch_;
+  PacketMerger::Batch next_batch_;
   RingReader probe_ring_;
   FileDescriptor epoll_;
   CarrierMonitor carrier_;

@@ -4,6 +4,7 @@
 #include <core_port.skel.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/sysinfo.h>
 
 #include <atomic>
 #include <bit>
@@ -28,6 +29,15 @@ constexpr uint32_t min_slot_count = default_gateway_bundle_count + 1;
 constexpr uint32_t addresses_per_slot = 2;
 // Covers a subscriber's routed prefixes. The trie allocates only its entries.
 constexpr uint32_t prefixes_per_slot = 32;
+
+// A thread's CPU rings add up to an eighth of its shared ring, which takes what they have no room for.
+uint32_t choose_cpu_ring_size(uint32_t ring_size, size_t cpu_count) {
+  return std::bit_floor(std::clamp<size_t>(ring_size / 8 / cpu_count, 4 << 10, 1 << 20));
+}
+
+size_t get_cpu_ring_stride(uint32_t cpu_ring_size) {
+  return get_cpu_ring_packet_offset(cpu_ring_size, 0) + cpu_ring_size + max_cpu_ring_packet_size;
+}
 
 prefix_key make_prefix_key(const IpPrefix& prefix) {
   const IpAddress& address = prefix.address;
@@ -55,6 +65,8 @@ uint64_t to_kernel_time(TimePoint time, std::chrono::nanoseconds clock_offset) {
 CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, uint32_t max_bundle_count,
                            const IpAddress& geneve_peer)
     : slot_count_(std::bit_ceil(std::max(max_bundle_count + 1, min_slot_count))),
+      cpu_count_(get_nprocs()),
+      cpu_ring_size_(choose_cpu_ring_size(ring_size, cpu_count_)),
       first_probe_token_(SystemRandom().generate_uint64()),
       clock_offset_(read_clock_offset()),
       object_(core_port_bpf__open(), core_port_bpf__destroy) {
@@ -66,6 +78,9 @@ CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, uint32_t max
   }
   object_->rodata->thread_count = static_cast<uint32_t>(thread_count);
   object_->rodata->ring_size = ring_size;
+  object_->rodata->cpu_ring_size = cpu_ring_size_;
+  bpf_map__set_max_entries(object_->maps.cpu_rings, static_cast<uint32_t>(cpu_count_ * thread_count));
+  bpf_map__set_value_size(object_->maps.cpu_rings, static_cast<uint32_t>(get_cpu_ring_stride(cpu_ring_size_)));
   object_->rodata->slot_count = slot_count_;
   bpf_map__set_max_entries(object_->maps.slots, slot_count_);
   bpf_map__set_max_entries(object_->maps.addresses, addresses_per_slot * slot_count_);
@@ -91,6 +106,14 @@ CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, uint32_t max
   slots_ = map_bpf_memory(bpf_map__fd(object_->maps.slots), 0, slot_count_ * sizeof(core_slot), protection);
   frames_ = map_bpf_memory(bpf_map__fd(object_->maps.frames), 0,
                            thread_count * max_batch_frame_count * sizeof(core_frame), protection);
+  cpu_rings_ = map_bpf_memory(bpf_map__fd(object_->maps.cpu_rings), 0,
+                              cpu_count_ * thread_count * get_cpu_ring_stride(cpu_ring_size_), protection);
+}
+
+core_cpu_ring& CorePrograms::get_cpu_ring(size_t cpu_index, size_t thread_index) const {
+  const size_t index = cpu_index * object_->rodata->thread_count + thread_index;
+  return *reinterpret_cast<core_cpu_ring*>(static_cast<uint8_t*>(cpu_rings_.get()) +
+                                           index * get_cpu_ring_stride(cpu_ring_size_));
 }
 
 int CorePrograms::get_program_descriptor(CoreProgram program) const {

@@ -40,6 +40,10 @@ class CorePrograms {
   [[nodiscard]] int get_probe_ring_descriptor(size_t thread_index) const {
     return rings_.at(rings_.size() / 2 + thread_index).get();
   }
+  // A CPU with a higher index uses only the shared rings.
+  [[nodiscard]] size_t get_cpu_count() const { return cpu_count_; }
+  [[nodiscard]] uint32_t get_cpu_ring_size() const { return cpu_ring_size_; }
+  [[nodiscard]] core_cpu_ring& get_cpu_ring(size_t cpu_index, size_t thread_index) const;
   [[nodiscard]] uint64_t get_probe_token(size_t thread_index) const { return first_probe_token_ + thread_index; }
   [[nodiscard]] core_thread& get_thread(size_t index) const { return static_cast<core_thread*>(threads_.get())[index]; }
   [[nodiscard]] std::span<core_frame> get_frames(size_t thread_index) const {
@@ -67,6 +71,8 @@ class CorePrograms {
 
  private:
   uint32_t slot_count_;
+  size_t cpu_count_;
+  uint32_t cpu_ring_size_;
   uint64_t first_probe_token_;
   // What this process's time namespace adds to the kernel's monotonic clock.
   std::chrono::nanoseconds clock_offset_;
@@ -75,6 +81,7 @@ class CorePrograms {
   MappedMemory threads_;
   MappedMemory slots_;
   MappedMemory frames_;
+  MappedMemory cpu_rings_;
 };
 
 }  // namespace stackbond

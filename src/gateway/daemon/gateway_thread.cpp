@@ -106,8 +106,9 @@ void GatewayThread::run(const std::stop_token& stop_token) {
 bool GatewayThread::read_core_packets() {
   const TimePoint now = read_monotonic_clock();
   const bool has_backlog = connections_.core_port.read_packets(
-      gateway_.get_read_budget(),
-      [this](auto packets, ByteView next_bytes) { gateway_.handle_core_packets(packets, next_bytes); });
+      gateway_.get_read_budget(), [this](auto packets, std::span<const ByteView> next_ranges) {
+        gateway_.handle_core_packets(packets, next_ranges);
+      });
   backlog_start_time_ = has_backlog ? std::min(backlog_start_time_, poll_time_) : no_deadline;
   gateway_.set_core_lag(has_backlog ? now - backlog_start_time_ : 0s);
   return has_backlog;

@@ -112,15 +112,15 @@ void Forwarder::find_bundles(std::span<const ByteView> packets) {
   }
 }
 
-void Forwarder::handle_core_packets(std::span<const ByteView> packets, ByteView next_bytes) {
+void Forwarder::handle_core_packets(std::span<const ByteView> packets, std::span<const ByteView> next_ranges) {
   find_bundles(packets);
   const TimePoint arrival_time = packets.empty() ? no_deadline : core_port_.find_arrival_time(0).value_or(no_deadline);
   const bool is_late = is_limiting() && arrival_time < now_ - max_core_delay;
   core_arrival_time_ = std::min(core_arrival_time_, arrival_time);
   const TimePoint end_time = packets.empty() ? now_ : core_port_.find_arrival_time(packets.size() - 1).value_or(now_);
-  const size_t prefetch_step = next_bytes.size() / std::max<size_t>(packets.size(), 1);
-  for (size_t index = 0, offset = 0; index < packets.size(); ++index) {
-    for (; offset < (index + 1) * prefetch_step; offset += cache_line_size) prefetch_line(&next_bytes[offset]);
+  for (size_t index = 0, range_index = 0; index < packets.size(); ++index) {
+    for (; range_index * packets.size() < (index + 1) * next_ranges.size(); ++range_index)
+      prefetch_memory(next_ranges[range_index].data(), next_ranges[range_index].size());
     const ByteView packet = packets[index];
     if (path_.handle_packet(packet, index)) continue;
     ++counters_[GatewayCounter::core_packets_received];

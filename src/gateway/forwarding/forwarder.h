@@ -85,8 +85,8 @@ class Forwarder {
   bool handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message, TimePoint now);
   // Ignores a `stream_id` that is no trunk.
   void remove_trunk(StreamId stream_id);
-  // `packets` are IP packets from the core. The memory of the next batch, `next_bytes`, loads while they are copied.
-  void handle_core_packets(std::span<const ByteView> packets, ByteView next_bytes = {});
+  // `packets` are IP packets from the core. The memory of the next batch, `next_ranges`, loads while they are copied.
+  void handle_core_packets(std::span<const ByteView> packets, std::span<const ByteView> next_ranges = {});
   // Handles packets that were diverted earlier, here or at another gateway, and does not divert them again.
   void forward_packets(std::span<const ByteView> packets);
   // Returns whether packets wait for the window of a trunk.

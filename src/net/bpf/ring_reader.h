@@ -19,36 +19,39 @@ class RingReader {
   // are valid until release_batch(), which must precede the next call. Returns true if it has left some in the ring.
   template <typename Record, typename Handler>
   bool read_batch(const Handler& handle_record) {
+    // Each load of the producers' position misses the cache and delays them.
+    if (position_ + 2 * batch_size >= end_position_) load_end_position();
     // The next batch loads while the caller handles this one.
     const ByteView unloaded = take_unloaded_bytes(2 * batch_size);
     prefetch_memory(unloaded.data(), unloaded.size());
-    return read_records<Record>(batch_size, handle_record);
+    for (const uint64_t batch_end_position = position_ + batch_size; has_record() && position_ < batch_end_position;) {
+      if (!is_record_complete()) return false;
+      const auto& record = get_record<Record>();
+      handle_record(record, ByteView(reinterpret_cast<const uint8_t*>(&record + 1), record.size));
+      skip_record();
+    }
+    return has_record();
   }
+
+  // The next functions see only the records that were reserved before this call.
+  void load_end_position() { end_position_ = get_position(producer_pages_).load(std::memory_order_acquire); }
 
   // Returns those of the next `size` bytes that no earlier call has returned, for the caller to prefetch.
   ByteView take_unloaded_bytes(size_t size) {
-    // Each load of the producers' position misses the cache and delays them.
-    if (position_ + size >= end_position_)
-      end_position_ = get_position(producer_pages_).load(std::memory_order_acquire);
     const uint64_t start_position = std::max(prefetch_position_, position_);
     prefetch_position_ = std::max(start_position, std::min(end_position_, position_ + size));
     return {get_data(start_position), prefetch_position_ - start_position};
   }
 
-  // Like read_batch(), for about `max_size` bytes and without a prefetch. Call take_unloaded_bytes() before it.
-  template <typename Record, typename Handler>
-  bool read_records(size_t max_size, const Handler& handle_record) {
-    const uint64_t batch_end_position = std::min(end_position_, position_ + max_size);
-    while (position_ < batch_end_position) {
-      const uint8_t* header = get_data(position_);
-      const uint32_t size = reinterpret_cast<const std::atomic<uint32_t>*>(header)->load(std::memory_order_acquire);
-      if ((size & busy_bit) != 0) return false;
-      const auto& record = *reinterpret_cast<const Record*>(header + header_size);
-      handle_record(record, ByteView(header + header_size + sizeof record, record.size));
-      position_ += (header_size + size + 7) & ~7U;
-    }
-    return position_ < end_position_;
+  [[nodiscard]] bool has_record() const { return position_ < end_position_; }
+  // Requires has_record().
+  [[nodiscard]] bool is_record_complete() const { return (load_record_size() & busy_bit) == 0; }
+  // These two require is_record_complete().
+  template <typename Record>
+  [[nodiscard]] const Record& get_record() const {
+    return *reinterpret_cast<const Record*>(get_data(position_) + header_size);
   }
+  void skip_record() { position_ += (header_size + load_record_size() + 7) & ~7U; }
 
   [[nodiscard]] size_t get_backlog_size() const {
     return get_position(producer_pages_).load(std::memory_order_relaxed) - position_;
@@ -67,6 +70,9 @@ class RingReader {
 
   static std::atomic<uint64_t>& get_position(const MappedMemory& page) {
     return *static_cast<std::atomic<uint64_t>*>(page.get());
+  }
+  [[nodiscard]] uint32_t load_record_size() const {
+    return reinterpret_cast<const std::atomic<uint32_t>*>(get_data(position_))->load(std::memory_order_acquire);
   }
   [[nodiscard]] const uint8_t* get_data(uint64_t position) const {
     return static_cast<const uint8_t*>(producer_pages_.get()) + page_size_ + (position & (ring_size_ - 1));
