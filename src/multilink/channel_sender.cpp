@@ -157,6 +157,12 @@ bool ChannelSender::handle_receipt(const ChannelReceipt& receipt, TimePoint peer
     handle_arrival(*newest, peer_time - receipt.age, now);
   }
   mtu_prober_.detect_black_hole();
+  // The timeout was needless if the peer has everything that is due, and the newest datagram has met no queue. A long
+  // path would otherwise idle for a round trip, while another one repeats its data.
+  if (is_stalled_ && newest) {
+    const Duration max_delay = forward_delay_.get_mean() + 3 * forward_delay_.get_deviation() + timeout_margin;
+    if (peer_time - receipt.age - newest->send_time <= max_delay) log_.cancel_overdue(peer_time - max_delay);
+  }
   // While the channel is stalled it carries only probes, so the receipt of a recent one proves that its queue is gone.
   if (is_stalled_ && has_progress && (!log_.has_overdue() || (newest && newest->is_probe))) {
     is_stalled_ = false;

@@ -29,9 +29,18 @@ void PayloadTable::confirm_piece(const Piece& piece) {
 void PayloadTable::mark_lost(const Piece& piece) {
   for (uint32_t index = 0; index < piece.count; ++index) {
     Entry* const entry = find_entry(piece.number + index);
-    if (entry == nullptr || entry->attempt != piece.attempt || entry->is_lost) continue;
+    if (entry == nullptr || entry->attempt != piece.attempt) continue;
+    ++entry->lost_piece_count;
+    if (entry->is_lost) continue;
     set_lost(*entry, true);
     lost_ids_.push_back(floor_ + static_cast<uint32_t>(piece.number + index - floor_));
+  }
+}
+
+void PayloadTable::cancel_loss(const Piece& piece) {
+  for (uint32_t index = 0; index < piece.count; ++index) {
+    Entry* const entry = find_entry(piece.number + index);
+    if (entry != nullptr && entry->attempt == piece.attempt && --entry->lost_piece_count == 0) set_lost(*entry, false);
   }
 }
 
@@ -41,7 +50,7 @@ Transmission PayloadTable::restart_lost_payload() {
     Entry* const entry = find_entry(payload_id);
     if (entry == nullptr || !entry->is_lost) continue;
     set_lost(*entry, false);
-    entry->confirmed_size = 0;
+    entry->confirmed_size = entry->lost_piece_count = 0;
     return {.number = payload_id, .attempt = ++entry->attempt, .kind = Piece::Kind::payload};
   }
 }
@@ -147,7 +156,7 @@ Transmission SendBuffer::start_transmission(SequenceNumber sequence, TimePoint n
 }
 
 Transmission SendBuffer::start_attempt(SequenceNumber sequence, Entry& entry, TimePoint now) {
-  entry.confirmed_size = 0;
+  entry.confirmed_size = entry.lost_piece_count = 0;
   if (entry.attempt == 0) entry.first_send_time = now;
   return {.number = sequence,
           .attempt = ++entry.attempt,
@@ -180,14 +189,22 @@ void SendBuffer::confirm_piece(const Piece& piece) {
 
 void SendBuffer::repair_piece(const Piece& piece, RepairCause cause) {
   if (piece.kind == Piece::Kind::payload) return payloads_.mark_lost(piece);
-  const SequenceNumber first_sequence = get_sequence(piece);
-  for (SequenceNumber sequence = first_sequence; sequence < first_sequence + piece.count; ++sequence) {
-    Entry* const entry = find_unsettled(sequence);
-    if (entry == nullptr || entry->status == Status::pending ||
-        (piece.kind == Piece::Kind::fragment && entry->attempt != piece.attempt))
-      continue;
+  for (size_t index = 0; index < piece.count; ++index) {
+    Entry* const entry = find_unsettled(piece, index);
+    if (entry == nullptr) continue;
+    ++entry->lost_piece_count;
+    if (entry->status == Status::pending) continue;
     if (cause == RepairCause::loss && entry->loss_count < abandonment_loss_count) ++entry->loss_count;
-    set_pending(sequence, *entry);
+    set_pending(get_sequence(piece) + index, *entry);
+  }
+}
+
+void SendBuffer::cancel_repair(const Piece& piece) {
+  if (piece.kind == Piece::Kind::payload) return payloads_.cancel_loss(piece);
+  for (size_t index = 0; index < piece.count; ++index) {
+    Entry* const entry = find_unsettled(piece, index);
+    if (entry != nullptr && entry->status == Status::pending && --entry->lost_piece_count == 0)
+      set_status(*entry, Status::in_flight);
   }
 }
 
@@ -237,6 +254,11 @@ SendBuffer::Entry* SendBuffer::find_unsettled(SequenceNumber sequence) {
   if (sequence - begin_ >= entries_.size()) return nullptr;
   Entry& entry = entries_[sequence - begin_];
   return entry.is_settled() ? nullptr : &entry;
+}
+
+SendBuffer::Entry* SendBuffer::find_unsettled(const Piece& piece, size_t index) {
+  Entry* const entry = find_unsettled(get_sequence(piece) + index);
+  return entry != nullptr && piece.kind == Piece::Kind::fragment && entry->attempt != piece.attempt ? nullptr : entry;
 }
 
 void SendBuffer::set_pending(SequenceNumber sequence, Entry& entry) {

@@ -53,6 +53,8 @@ class PayloadTable {
   void confirm_piece(const Piece& piece);
   // The payload is lost or overdue. It may still be confirmed.
   void mark_lost(const Piece& piece);
+  // Undoes mark_lost(piece).
+  void cancel_loss(const Piece& piece);
   [[nodiscard]] size_t get_lost_bytes() const { return lost_bytes_; }
   // Starts to send the most recently lost payload again. Requires get_lost_bytes() > 0.
   Transmission restart_lost_payload();
@@ -82,6 +84,8 @@ class PayloadTable {
     uint16_t confirmed_size = 0;
     uint16_t attempt = 0;
     bool is_lost = false;
+    // The pieces of this attempt that are lost or overdue.
+    uint8_t lost_piece_count = 0;
   };
 
   // These two return null if the payload was removed. The first uses only the low 32 bits.
@@ -140,6 +144,8 @@ class SendBuffer {
   void confirm_piece(const Piece& piece);
   // Makes the packets of `piece` pending, unless they have arrived or were sent again.
   void repair_piece(const Piece& piece, RepairCause cause);
+  // Undoes repair_piece() for a piece that was only overdue. A packet stays pending while another piece needs a repair.
+  void cancel_repair(const Piece& piece);
   // The peer has delivered or skipped every packet below `sequence`.
   void advance_peer(SequenceNumber sequence);
   // Requires sequence <= get_range().end. Returns the bytes of the packets that it has freed.
@@ -178,6 +184,8 @@ class SendBuffer {
     Status status = Status::in_flight;
     // The attempts that ended with RepairCause::loss, up to abandonment_loss_count.
     uint8_t loss_count = 0;
+    // The pieces of this attempt that are lost or overdue.
+    uint8_t lost_piece_count = 0;
     // The packet is in the payload table. From its first attempt on, the peer has the payload and needs only a binding.
     bool has_payload = false;
 
@@ -191,6 +199,8 @@ class SendBuffer {
   Entry& append_entry(const QueuedPacket& packet);
   // Returns null if `sequence` is released or settled.
   Entry* find_unsettled(SequenceNumber sequence);
+  // The same for the packet with `index` in `piece`. Also returns null if `piece` is a fragment of an earlier attempt.
+  Entry* find_unsettled(const Piece& piece, size_t index);
   // Returns the sequence number of the first packet of `piece`.
   [[nodiscard]] SequenceNumber get_sequence(const Piece& piece) const {
     return begin_ + static_cast<int32_t>(piece.number - begin_);

@@ -44,6 +44,23 @@ void SentLog::mark_overdue() {
   in_flight_bytes_ = 0;
 }
 
+void SentLog::cancel_overdue(TimePoint missing_before) {
+  const size_t count = first_timed_ - begin_;
+  const auto is_overdue = [&](size_t index) { return records_[index].is_overdue && !records_[index].is_resolved; };
+  for (size_t index = 0; index < count; ++index) {
+    const SentDatagram& datagram = records_[index].datagram;
+    if (is_overdue(index) && datagram.send_time + datagram.burst_time <= missing_before) return;
+  }
+  for (size_t index = 0; index < count; ++index) {
+    if (!is_overdue(index)) continue;
+    cancel_repairs(records_[index]);
+    --overdue_count_;
+    in_flight_bytes_ += records_[index].datagram.size;
+  }
+  first_timed_ = first_prompt_ = begin_;
+  remove_resolved_records();
+}
+
 bool SentLog::forget_before(TimePoint time) {
   bool has_mtu_probe = false;
   while (begin_ < first_timed_ && records_.front().datagram.send_time < time) {
@@ -79,6 +96,7 @@ void SentLog::resolve_record(Record& record, bool is_delivered) {
   if (record.is_overdue) --overdue_count_;
   record.is_resolved = true;
   if (is_delivered) {
+    if (record.is_overdue) cancel_repairs(record);
     for (size_t index = 0; index < record.piece_count; ++index) buffer_.confirm_piece(get_piece(record, index));
     if (record.datagram.state_items != 0)
       listener_.confirm_state(record.datagram.state_items, record.datagram.send_time);
@@ -90,6 +108,11 @@ void SentLog::resolve_record(Record& record, bool is_delivered) {
 void SentLog::repair_record(const Record& record, RepairCause cause) {
   for (size_t index = 0; index < record.piece_count; ++index) buffer_.repair_piece(get_piece(record, index), cause);
   if (record.datagram.state_items != 0) listener_.repair_state(record.datagram.state_items);
+}
+
+void SentLog::cancel_repairs(Record& record) {
+  record.is_overdue = false;
+  for (size_t index = 0; index < record.piece_count; ++index) buffer_.cancel_repair(get_piece(record, index));
 }
 
 void SentLog::remove_resolved_records() {

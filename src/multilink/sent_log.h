@@ -76,6 +76,8 @@ class SentLog {
   [[nodiscard]] TimePoint get_data_receipt_time() const { return data_receipt_time_; }
   // Requests the repair of everything in flight. The records stay, because their receipts may only be late.
   void mark_overdue();
+  // Returns the overdue datagrams to flight and cancels their repairs, unless one had left by `missing_before`.
+  void cancel_overdue(TimePoint missing_before);
   // Forgets the datagrams sent before `time` for which no timeout runs. Returns whether one was an MTU probe.
   bool forget_before(TimePoint time);
   // Forgets everything and restarts the numbers at 0.
@@ -109,6 +111,7 @@ class SentLog {
   void add_receipt_time(const SentDatagram& datagram);
   void resolve_record(Record& record, bool is_delivered);
   void repair_record(const Record& record, RepairCause cause);
+  void cancel_repairs(Record& record);
   void remove_resolved_records();
 
   SendBuffer& buffer_;

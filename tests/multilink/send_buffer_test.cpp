@@ -47,6 +47,26 @@ TEST(SendBufferTest, AnOldPacketIsAbandonedAtItsFifthLoss) {
   EXPECT_EQ(loss_count, 5);
 }
 
+TEST(SendBufferTest, APacketStaysPendingUntilTheRepairOfEachPieceIsCancelled) {
+  PacketPool pool(1 << 20);
+  PoolAccount account(pool);
+  PayloadTable payloads;
+  SendBuffer buffer(account, payloads, /*retains_packets=*/true);
+  buffer.add_sent_packet({account.store_packet(Bytes(100), /*needs_copy=*/true)}, {});
+  const Piece half{.first_size = 50, .attempt = 1};
+  buffer.repair_piece(half, RepairCause::timeout);
+  buffer.cancel_repair(half);
+  EXPECT_FALSE(buffer.has_pending());
+  buffer.repair_piece(half, RepairCause::timeout);
+  buffer.repair_piece(half, RepairCause::loss);
+  buffer.cancel_repair(half);
+  ASSERT_TRUE(buffer.start_lowest_pending(distant_past, {}));
+  // A piece of the first attempt says nothing about the second.
+  buffer.repair_piece(Piece{.first_size = 100, .attempt = 2}, RepairCause::loss);
+  buffer.cancel_repair(half);
+  EXPECT_TRUE(buffer.has_pending());
+}
+
 TEST(SendBufferTest, TimeoutsAloneNeverAbandonAPacket) {
   PacketPool pool(1 << 20);
   PoolAccount account(pool);
