@@ -23,6 +23,9 @@ class CallDetector {
     return packet_count_ == min_packet_count && now - last_time_ <= max_gap;
   }
 
+  // Returns whether a packet of that call was added at `time`.
+  [[nodiscard]] bool has_call_packet(TimePoint time) const { return has_call(time) && last_time_ == time; }
+
  private:
   static constexpr uint32_t min_packet_count = 8;
   // Between two packets, before and after the flow counts as a call.

@@ -15,6 +15,9 @@ namespace {
 constexpr Duration idle_event_interval = 2s;
 // Longer than a takeover, and short enough to reach a geostationary site within the resume limit.
 constexpr Duration confirmation_timeout = timing::resume_limit / 2;
+// A call's packet that has waited this long in the servers' sockets is not held for a fuller write to the gateway. That
+// shortens the slowest packets for a fraction of the writes (journal/trunk_writes.md).
+constexpr Duration min_late_call_delay = 2ms;
 
 // The account's latest session is that of the term.
 CountMark make_count_mark(const Account& account) {
@@ -287,6 +290,7 @@ std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, cons
   if (!result.drop_reason) {
     ++datagram_count_;
     lateness_.record_delay(queue_delay_ms * 1ms, now);
+    if (queue_delay_ms * 1ms >= min_late_call_delay && upstream_throttle_.has_call_packet(now)) trunk_.request_write();
   }
   if (result.has_new_document) {
     site_.handle_status(*link_, now);

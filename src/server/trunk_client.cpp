@@ -222,11 +222,13 @@ TimePoint TrunkSet::poll(TimePoint now) {
     connection.report_load(load_, now);
     if (connection.take_flush_request()) pending_connections_.add_peer(connection.get_stream_id());
   }
-  const TimePoint flush_time = pending_connections_.write_due(
-      now, [](StreamId /*stream_id*/) { return false; },
-      [&](StreamId stream_id) {
-        if (TrunkConnection* const connection = find_connection(stream_id)) connection->flush_records(now);
-      });
+  const auto is_urgent = [this](StreamId stream_id) {
+    const TrunkConnection* const connection = find_connection(stream_id);
+    return connection != nullptr && connection->has_urgent_records();
+  };
+  const TimePoint flush_time = pending_connections_.write_due(now, is_urgent, [&](StreamId stream_id) {
+    if (TrunkConnection* const connection = find_connection(stream_id)) connection->flush_records(now);
+  });
   return std::min(flush_time, next_tick_time_);
 }
 

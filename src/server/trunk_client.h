@@ -22,6 +22,11 @@ class TrunkClient {
     held_writer_.append_record(record, held_messages_);
   }
 
+  // The records so far leave in the next poll, unless is_holding().
+  void request_write() {
+    if (!is_holding()) connection_->request_write();
+  }
+
   // Only the gateway that has accepted the claim can use `record`, so it is never held.
   void send_write_bound(const trunk::WriteBound& record) {
     if (state_ == State::open) connection_->send_message(trunk::OwnerRecords::encode_message(record));

@@ -43,6 +43,9 @@ class TrunkConnection {
   // The message follows the earlier records.
   void send_message(ByteView message);
   void set_auxiliary(bool is_auxiliary);
+  // The records so far must not wait for further ones.
+  void request_write() { urgent_end_bytes_ = writer_.get_appended_bytes(); }
+  [[nodiscard]] bool has_urgent_records() const { return urgent_end_bytes_ > writer_.get_flushed_bytes(); }
   // Returns true once after each flush_records(), as soon as there is something to send.
   bool take_flush_request();
   void flush_records(TimePoint now);
@@ -98,6 +101,7 @@ class TrunkConnection {
   StreamId stream_id_;
   SecureStream stream_;
   MessageWriter<trunk::OwnerRecords> writer_;
+  uint64_t urgent_end_bytes_ = 0;
   // They wait for the gateway's hello.
   std::vector<Bytes> early_messages_;
   // The sizes of the gateway's messages of records, and how much of that the latest Credit has reported.

@@ -53,6 +53,7 @@ class UpstreamThrottle {
   [[nodiscard]] bool is_exceeded(TimePoint now) const { return kbps_ != 0 && now < policer_.get_release_time(); }
 
   [[nodiscard]] bool has_call(TimePoint now) const { return call_detector_.has_call(now); }
+  [[nodiscard]] bool has_call_packet(TimePoint time) const { return call_detector_.has_call_packet(time); }
   // Returns true once per trunk::call_notice_interval while the site has a call and follows its limit.
   bool take_call_notice(TimePoint now) {
     if (!call_detector_.has_call(now)) return false;

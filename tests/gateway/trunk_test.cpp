@@ -27,6 +27,32 @@ TEST_F(SharedTrunkTest, OneConnectionServesBothShards) {
   EXPECT_EQ(owned_[2].settled_below, 1);
 }
 
+TEST_F(SharedTrunkTest, GatewayBeyondItsWriteBudgetHoldsADownloadButNoCall) {
+  // Returns whether the packet has left in the same poll.
+  const auto try_write_packet = [this](uint16_t port, size_t size) {
+    send_downstream(1, port, size);
+    forwarder_.poll(now_);
+    return !gateway_streams_.take_output(StreamId{1}).empty();
+  };
+  for (int count = 0; count < 100; ++count) try_write_packet(1, 1000);
+  EXPECT_FALSE(try_write_packet(1, 1000));
+  EXPECT_TRUE(try_write_packet(2, 200));
+  EXPECT_FALSE(try_write_packet(1, 1000));
+}
+
+TEST_F(SharedTrunkTest, OwnerBeyondItsWriteBudgetWritesOnRequest) {
+  const auto try_write_packet = [this](bool requests_write) {
+    send_upstream(1);
+    if (requests_write) trunks_.get_client(first_shard).request_write();
+    trunks_.poll(now_);
+    return !owner_streams_.take_output(StreamId{1}).empty();
+  };
+  for (int count = 0; count < 100; ++count) try_write_packet(/*requests_write=*/false);
+  EXPECT_FALSE(try_write_packet(/*requests_write=*/false));
+  EXPECT_TRUE(try_write_packet(/*requests_write=*/true));
+  EXPECT_FALSE(try_write_packet(/*requests_write=*/false));
+}
+
 TEST_F(SharedTrunkTest, ExpiredLeaseDefersOnlyItsShard) {
   forwarder_.set_lease_deadline(first_shard, now_);
   send_on_both_shards();
