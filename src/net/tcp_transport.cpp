@@ -166,8 +166,10 @@ void TcpTransport::flush() {
   if (stream != nullptr && stream->descriptor.is_open()) {
     const ByteView data(staged_output_.data(), staged_output_.size());
     const ByteView rest = data.subspan(send_bytes(stream->descriptor, data));
-    stream->output.assign(rest.data(), rest.data() + rest.size());
-    loop_.set_write_interest(stream->descriptor.get(), !rest.empty());
+    if (!rest.empty()) {
+      stream->output.assign(rest.data(), rest.data() + rest.size());
+      loop_.set_write_interest(stream->descriptor.get(), /*is_interested=*/true);
+    }
     update_congestion_control(stream->descriptor, stream->congestion_control);
   }
   staged_output_.clear();

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <boost/container/flat_map.hpp>
 #include <deque>
 #include <map>
 
@@ -72,7 +73,8 @@ class ShardWitness {
   static void return_counts(ShardId shard_id, Shard& shard, Incarnation holder, StreamId stream_id,
                             SecureStream& stream);
 
-  std::map<ShardId, Shard> shards_;
+  // Each heartbeat visits all.
+  boost::container::flat_map<ShardId, Shard> shards_;
   std::map<Incarnation, SenderClock> sender_clocks_;
   TimePoint heartbeat_time_ = distant_past;
   TimePoint usable_gateway_time_ = distant_past;

@@ -32,9 +32,10 @@ void TrunkMonitor::handle_status(const HealthMonitor& health, bool is_congested)
   const Duration elapsed = std::min(now - std::exchange(last_status_time_, now), 2 * timing::heartbeat_interval);
   const Duration limit = max_stalled_time + context_.overload_extension;
   const std::set<ShardId>& unattached_ids = health.get_unattached_shards();
-  std::erase_if(trunks_, [&](const auto& entry) {
-    return !directory_.get_shard_addresses().contains(entry.first) || unattached_ids.contains(entry.first);
-  });
+  for (auto entry = trunks_.begin(); entry != trunks_.end();) {
+    const bool is_used = directory_.get_shard_addresses().contains(entry->first) && !unattached_ids.contains(entry->first);
+    entry = is_used ? std::next(entry) : trunks_.erase(entry);
+  }
   std::set<ShardId> stalled_ids;
   std::set<uint32_t> late_column_indexes;
   for (const auto& [shard_id, address] : directory_.get_shard_addresses()) {

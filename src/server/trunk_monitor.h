@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 #include <set>
 
 #include "group/messenger.h"
@@ -52,7 +52,7 @@ class TrunkMonitor {
   const Ownership& ownership_;
   std::function<void(ServerId)> send_heartbeat_;
   // Without the unattached shards.
-  std::map<ShardId, Trunk> trunks_;
+  boost::container::flat_map<ShardId, Trunk> trunks_;
   TimePoint last_status_time_ = distant_past;
   TimePoint last_query_time_ = distant_past;
   size_t query_count_ = 0;

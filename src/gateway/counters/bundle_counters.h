@@ -3,6 +3,7 @@
 #include <map>
 
 #include "accounting/account.h"
+#include "base/prefetch.h"
 #include "wire/trunk.h"
 
 namespace stackbond {
@@ -70,6 +71,8 @@ class BundleCounters {
   // These start to load what that function reads. The second needs the result of the first.
   void prefetch_sections() const;
   void prefetch_rows() const;
+  // The same for merge_checkpoint().
+  void prefetch_owner_counts() const { prefetch_range(&owner_, &flushed_handed_count_); }
   // Returns the key and the `read_total` of this thread's latest row, once per row.
   std::optional<GatewayRow> take_new_row();
   [[nodiscard]] const HolderCounts& get_term_counts() const { return holder_; }

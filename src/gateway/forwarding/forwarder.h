@@ -168,6 +168,14 @@ class Forwarder {
     Replicator replicator{fence};
   };
 
+  // Consecutive records of one bundle in a message.
+  struct RecordAccess {
+    BundleId bundle_id{};
+    bool is_checkpoint = false;
+
+    friend bool operator==(const RecordAccess&, const RecordAccess&) = default;
+  };
+
   struct PacketFlow {
     uint64_t hash = 0;
     bool is_voice = false;
@@ -294,7 +302,7 @@ class Forwarder {
   OverloadController overload_{{.upstream_cost = WorkBudget::upstream_packet_cost}};
   std::pair<uint32_t, Duration> thread_share_{0, CorePort::share_burst_duration};
   // Scratch space for prefetching.
-  std::vector<BundleId> record_bundle_ids_;
+  std::vector<RecordAccess> record_accesses_;
   std::vector<FencedBundle*> packet_bundles_;
   std::vector<PacketFlow> packet_flows_;
 };

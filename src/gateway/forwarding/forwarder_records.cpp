@@ -34,16 +34,22 @@ constexpr bool is_upstream_packet = std::is_same_v<Record, trunk::UpstreamPacket
 }  // namespace
 
 void Forwarder::prefetch_record_bundles(const GatewayTrunk& trunk, ByteView message) {
-  record_bundle_ids_.clear();
-  trunk::OwnerRecords::parse_message(message, [&](const auto& record) {
+  record_accesses_.clear();
+  trunk::OwnerRecords::parse_message(message, [&]<typename Record>(const Record& record) {
     if constexpr (requires { record.bundle_id; }) {
-      if (!record_bundle_ids_.empty() && record_bundle_ids_.back() == record.bundle_id) return;
-      prefetch_table_entry(trunk.bundles, record_bundle_ids_.emplace_back(record.bundle_id));
+      const RecordAccess access{record.bundle_id, std::is_same_v<Record, trunk::Checkpoint>};
+      if (!record_accesses_.empty() && record_accesses_.back() == access) return;
+      prefetch_table_entry(trunk.bundles, record_accesses_.emplace_back(access).bundle_id);
     }
   });
-  for (const BundleId bundle_id : record_bundle_ids_) {
+  for (const auto [bundle_id, is_checkpoint] : record_accesses_) {
     const auto entry = trunk.bundles.find(bundle_id);
-    if (entry != trunk.bundles.end()) prefetch_range(entry->second, &entry->second->counters);
+    if (entry == trunk.bundles.end()) continue;
+    const FencedBundle& bundle = *entry->second;
+    prefetch_range(&bundle, &bundle.counters);
+    if (!is_checkpoint) continue;
+    bundle.counters.prefetch_owner_counts();
+    prefetch_range(&bundle.flood_limit, &bundle.rejected_source);
   }
 }
 

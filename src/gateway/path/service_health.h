@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <map>
+#include <boost/container/flat_map.hpp>
 #include <set>
 #include <vector>
 
@@ -77,7 +77,7 @@ class ServiceHealth {
   TimePoint stall_end_time_ = distant_past;
   TimePoint last_quorum_time_ = distant_past;
   TimePoint last_no_quorum_time_ = distant_past;
-  std::map<StreamId, Trunk> trunks_;
+  boost::container::flat_map<StreamId, Trunk> trunks_;
   std::set<StreamId> auxiliary_ids_;
   // When a trunk last had a message, or none was expected.
   TimePoint trunk_time_ = distant_past;
