@@ -20,7 +20,6 @@
 namespace stackbond {
 namespace {
 
-constexpr Duration heartbeat_interval = 100ms;
 constexpr Duration ipv6_test_interval = 500ms;
 
 // The daemon may only be waiting for the RTNL lock in a route change. The withdrawal would need that lock too, and
@@ -30,7 +29,7 @@ bool has_heartbeat_after_rtnl_wait(pollfd input, ifreq request) {
   request.ifr_qlen = 1;
   ioctl(input.fd, SIOCSIFTXQLEN, &request);
   const auto wait_duration = std::chrono::steady_clock::now() - start_time;
-  return poll(&input, 1, wait_duration < 1ms ? 0 : static_cast<int>(heartbeat_interval / 1ms)) > 0;
+  return poll(&input, 1, wait_duration < 1ms ? 0 : static_cast<int>(RouteAnnouncer::heartbeat_interval / 1ms)) > 0;
 }
 
 // Runs in the child of a process that may have threads, so it makes only system calls.

@@ -34,6 +34,7 @@ class RouteAnnouncer {
   // the other's copy for a moment, and packets loop. So they first get ending_duration to withdraw those copies.
   static constexpr uint8_t ending_table_id = 149;
   static constexpr Duration ending_duration = 400ms;
+  static constexpr Duration heartbeat_interval = 100ms;
   static constexpr Duration watchdog_timeout = 500ms;
 
   // Forks the watchdog, so construct it before the process has allocated much memory. Throws std::system_error.

@@ -10,11 +10,11 @@
 #include "ledger/etcd/etcd_store.h"
 #include "net/bpf/tcp_timer_backport.h"
 #include "net/group_key_watcher.h"
-#include "net/route_announcer.h"
 #include "net/service_notifier.h"
 #include "net/udp_endpoint.h"
 #include "server/control_plane.h"
 #include "server/daemon/limit_reloader.h"
+#include "server/daemon/published_route_announcer.h"
 #include "server/daemon/worker_thread.h"
 
 namespace stackbond {
@@ -26,17 +26,9 @@ constexpr size_t max_management_connection_count = 128 + StreamAcceptor::max_una
 constexpr size_t max_control_datagrams_per_iteration = 1024;
 constexpr size_t max_events_per_iteration = 64;
 
-std::unique_ptr<RouteAnnouncer> create_announcer(const ServerConfig& config) {
-  return config.announce_device.empty() ? nullptr : std::make_unique<RouteAnnouncer>(config.announce_device);
-}
-
-std::vector<AnnouncedRoute> list_published_routes(const ServerOptions& options) {
-  std::vector<AnnouncedRoute> routes;
-  for (const SocketAddress& published : options.published_addresses) {
-    const AnnouncedRoute route{make_host_prefix(published.address)};
-    if (std::ranges::count(routes, route) == 0) routes.push_back(route);
-  }
-  return routes;
+std::unique_ptr<PublishedRouteAnnouncer> create_announcer(const ServerConfig& config) {
+  if (config.announce_device.empty()) return nullptr;
+  return std::make_unique<PublishedRouteAnnouncer>(config.announce_device, config.options);
 }
 
 // The control thread, which owns the worker threads.
@@ -46,7 +38,6 @@ class ServerDaemon {
       : options_(config.options),
         announcer_(create_announcer(config)),
         bird_(config.bird),
-        published_routes_(list_published_routes(config.options)),
         loop_(control_batch_interval),
         channel_quota_(config.options.max_channels),
         limit_reloader_(loop_, config.options, channel_quota_),
@@ -152,20 +143,13 @@ class ServerDaemon {
     control_endpoint_.flush(now);
     management_streams_.flush();
     for (const auto& worker : workers_) deadline = std::min(deadline, worker->get_commands().flush(now));
-    if (!announcer_) return deadline;
-    const std::vector<AnnouncedRoute> no_routes;
-    const auto select_routes = [&](RouteState state) -> const auto& {
-      return control_plane_.get_route_state() == state ? published_routes_ : no_routes;
-    };
-    return std::min(deadline,
-                    announcer_->update(select_routes(RouteState::preferred), now, select_routes(RouteState::backup)));
+    return announcer_ ? std::min(deadline, announcer_->update(control_plane_.get_route_state(), now)) : deadline;
   }
 
   const ServerOptions& options_;
   // Null without announce_device.
-  std::unique_ptr<RouteAnnouncer> announcer_;
+  std::unique_ptr<PublishedRouteAnnouncer> announcer_;
   BirdMonitor bird_;
-  std::vector<AnnouncedRoute> published_routes_;
   bool has_termination_signal_ = false;
   EventLoop loop_;
   UdpReceiver receiver_;
