@@ -33,7 +33,8 @@ void TrunkMonitor::handle_status(const HealthMonitor& health, bool is_congested)
   const Duration limit = max_stalled_time + context_.overload_extension;
   const std::set<ShardId>& unattached_ids = health.get_unattached_shards();
   for (auto entry = trunks_.begin(); entry != trunks_.end();) {
-    const bool is_used = directory_.get_shard_addresses().contains(entry->first) && !unattached_ids.contains(entry->first);
+    const bool is_used =
+        directory_.get_shard_addresses().contains(entry->first) && !unattached_ids.contains(entry->first);
     entry = is_used ? std::next(entry) : trunks_.erase(entry);
   }
   std::set<ShardId> stalled_ids;
