@@ -192,7 +192,7 @@ void OwnedBundle::handle_trunk_disconnected() {
   link_.reset();
   channels_ = {};
   handover_state_ = HandoverState::none;
-  is_moving_ = false;
+  is_moving_ = has_postponed_move_ = false;
   datagram_count_ = 0;
 }
 

@@ -180,6 +180,8 @@ class OwnedBundle final : private LinkListener {
 
   // owned_bundle_handover.cpp
   void start_handover(TimePoint now);
+  void release_hold();
+  [[nodiscard]] bool should_postpone_move(TimePoint now) const;
   TimePoint poll_handover(TimePoint now);
   TimePoint take_returned_enqueue_time();
   [[nodiscard]] Bytes export_handover() const;
@@ -246,6 +248,7 @@ class OwnedBundle final : private LinkListener {
   SendBudgets send_budgets_;
   TimePoint term_start_time_;
   TimePoint flush_deadline_;
+  bool has_postponed_move_ = false;
   std::optional<ChannelRateMeter> rate_meter_;
   ManagedSite site_{installation_.assignment};
 };

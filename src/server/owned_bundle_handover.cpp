@@ -5,8 +5,12 @@
 namespace stackbond {
 namespace {
 
-// Covers one repair over a geostationary channel. The packets that a silent site has not received by then are lost.
+// Covers one repair over a geostationary channel.
 constexpr Duration flush_timeout = 2s;
+// The second attempt ends before a stopping server gives up its drain.
+constexpr Duration repeated_flush_timeout = 1s;
+// The link's queue keeps a silent site's packets for this long.
+constexpr Duration max_lossless_outage = 4s;
 // A new term discards what is in flight on slow channels, so it must last for several of their round trips. No bundle
 // can use up the margin of max_term_datagram_count in this time.
 constexpr Duration min_term_duration = 3s;
@@ -18,15 +22,23 @@ void OwnedBundle::handle_command(const MoveBundle& command, TimePoint now) {
   is_moving_ = !command.is_cancelled;
   if (is_moving_ && handover_state_ == HandoverState::none) start_handover(now);
   // In an earlier state, poll_handover() ends the hold with a new term.
-  if (!is_moving_ && handover_state_ == HandoverState::flushed) {
-    trunk_.send_record(trunk::Hold{get_id(), get_epoch(), /*is_held=*/false});
-    handover_state_ = HandoverState::none;
-  }
+  if (!is_moving_ && handover_state_ == HandoverState::flushed) release_hold();
+}
+
+void OwnedBundle::release_hold() {
+  trunk_.send_record(trunk::Hold{get_id(), get_epoch(), /*is_held=*/false});
+  handover_state_ = HandoverState::none;
+}
+
+// Only this term can repair the packets in flight. The control thread gets no report, and repeats the move.
+bool OwnedBundle::should_postpone_move(TimePoint now) const {
+  return is_moving_ && !link_->is_flushed() && !has_postponed_move_ &&
+         now < link_->get_last_receive_time() + max_lossless_outage;
 }
 
 void OwnedBundle::start_handover(TimePoint now) {
   handover_state_ = HandoverState::holding;
-  flush_deadline_ = now + flush_timeout;
+  flush_deadline_ = now + (has_postponed_move_ ? repeated_flush_timeout : flush_timeout);
   trunk_.send_record(trunk::Hold{get_id(), get_epoch(), /*is_held=*/true});
 }
 
@@ -55,7 +67,11 @@ TimePoint OwnedBundle::poll_handover(TimePoint now) {
   }
   if (handover_state_ != HandoverState::flushing) return no_deadline;
   if (!link_->is_flushed() && now < flush_deadline_) return flush_deadline_;
-  if (is_moving_) {
+  if (should_postpone_move(now)) {
+    is_moving_ = false;
+    has_postponed_move_ = true;
+    release_hold();
+  } else if (is_moving_) {
     handover_state_ = HandoverState::flushed;
     environment_.post_event(BundleFlushed{get_id(), get_epoch(), export_handover()});
   } else {
