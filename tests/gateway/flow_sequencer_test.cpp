@@ -147,6 +147,55 @@ TEST(FlowSequencerTest, PacketFromASlowLinkDoesNotPassThoseOfAnUnknownFlow) {
   EXPECT_THAT(harness.dropped, ElementsAre(2));
 }
 
+// The forwarder's path takes up to 20 ms. Flow 1 was busy at the core port before then, and flow 2 was not.
+TEST(FlowSequencerTest, FlowThatResumesAtItsSourceIsNoTailOfAPacketFromASlowerPath) {
+  SequencerHarness harness;
+  const SourceId peer = harness.sequencer.add_source(sequencer_start);
+  for (const uint8_t flow : {1, 2}) harness.add_packet(SourceId::core_port, flow, 1, sequencer_start);
+  harness.advance_to(sequencer_start + 1s, {peer});
+  harness.add_packet(SourceId::core_port, 1, 2, sequencer_start + 990ms);
+  harness.add_packet(SourceId::core_port, 1, 3, sequencer_start + 1005ms);
+  harness.add_packet(SourceId::core_port, 2, 3, sequencer_start + 1005ms);
+  for (const auto& [flow, number] : {std::pair(1U, 4U), std::pair(2U, 2U)}) {
+    const Bytes bytes = make_ip_packet(IpAddress::from_ipv4(flow), IpAddress::from_ipv4(1));
+    harness.sequencer.add_packet(peer, {BundleId{number}, bytes, sequencer_start + 1s, sequencer_start + 1020ms});
+  }
+  harness.advance_to(sequencer_start + 2s, {peer});
+  EXPECT_THAT(harness.accepted[1], ElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(harness.accepted[2], ElementsAre(1, 3));
+  EXPECT_THAT(harness.dropped, ElementsAre(2));
+}
+
+// The flow is at the core port, moves to the predecessor for one packet, and returns.
+TEST(FlowSequencerTest, ReturnedPacketShowsThatThePredecessorHasNoTail) {
+  SequencerHarness harness;
+  const SourceId peer = harness.sequencer.add_predecessor(sequencer_start);
+  harness.add_packet(SourceId::core_port, 1, 3, sequencer_start + 5ms);
+  harness.add_packet(SourceId::core_port, 1, 5, sequencer_start + 45ms);
+  const Bytes bytes = make_ip_packet(IpAddress::from_ipv4(1), IpAddress::from_ipv4(1));
+  for (const uint32_t number : {1, 2})
+    harness.sequencer.add_returned_packet(peer, {BundleId{number}, bytes, sequencer_start - 50ms, sequencer_start});
+  harness.add_packet(peer, 1, 4, sequencer_start + 25ms, /*hop_count=*/1);
+  harness.advance_to(sequencer_start + 1s, {peer});
+  EXPECT_THAT(harness.accepted[1], ElementsAre(1, 2, 3, 4, 5));
+}
+
+// An earlier release reports nothing.
+TEST(FlowSequencerTest, PacketFromBeforeAHandoverPassesOnlyAfterThePredecessorsReport) {
+  SequencerHarness harness;
+  const SourceId peer = harness.sequencer.add_predecessor(sequencer_start);
+  for (const uint8_t flow : {1, 2, 3}) {
+    const Bytes bytes = make_ip_packet(IpAddress::from_ipv4(flow), IpAddress::from_ipv4(1));
+    const TimedPacket packet{BundleId{flow}, bytes, sequencer_start - 51ms, sequencer_start - 50ms};
+    const uint64_t hash = harness.sequencer.assume_delivery(packet, sequencer_start).value();
+    harness.sequencer.add_packet(SourceId::core_port, packet);
+    if (flow != 3) harness.sequencer.set_delivery_time(hash, sequencer_start - (flow == 1 ? 55ms : 45ms));
+  }
+  harness.advance_to(sequencer_start + 1s, {peer});
+  EXPECT_THAT(harness.accepted[1], ElementsAre(1));
+  EXPECT_THAT(harness.dropped, ElementsAre(2, 3));
+}
+
 TEST(FlowSequencerTest, KnowsWhichFlowsHavePassedBeforeAForwarderConnects) {
   SequencerHarness harness;
   harness.add_packet(SourceId::core_port, 2, 1, sequencer_start - 10ms);

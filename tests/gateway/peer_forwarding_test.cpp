@@ -178,6 +178,20 @@ TEST_F(PeerForwardingTest, StandbyForwardsToAHolderThatRemains) {
   EXPECT_THAT(count_packets(first), Pair(40, 0));
 }
 
+// Flow 1 has moved to the standby, and flow 2 has returned from there before the handover.
+TEST_F(PeerForwardingTest, UnsentPacketsOfAStandbyPassUnlessThePreviousHolderHasDeliveredLaterOnes) {
+  first.accepts_connections = false;
+  send_packets(first, 1, /*flow=*/1);
+  group.run_for(40ms);
+  send_packets(second, 10, /*flow=*/1);
+  send_packets(second, 3, /*flow=*/2);
+  group.run_for(40ms);
+  send_packets(first, 1, /*flow=*/2);
+  drain_first();
+  group.run_for(1s);
+  EXPECT_THAT(count_packets(second), Pair(12, 3));
+}
+
 TEST_F(PeerForwardingTest, StandbyStopsForwardingToASilentHolder) {
   send_flow(second, 200ms);
   first.is_paused = true;

@@ -163,7 +163,7 @@ class ReceiverModel {
   }
 
   Duration clock_offset_ = draw_duration(50s) - 25s;
-  GatewayOptions options_{.group_key = Key{1}, .zone = "east"};
+  GatewayOptions options_{.gateway_id = GatewayId{1}, .group_key = Key{1}, .zone = "east"};
   MemoryStore store_;
   BufferedStreams streams_;
   SeededRandom key_random_{1};

@@ -337,8 +337,11 @@ TEST_F(ShardRoleTest, StandbyReportsWhatItDropsToAHolderThatRemains) {
 TEST_F(ShardRoleTest, SuccessorDropsPacketsThatTheHolderMayHaveOvertaken) {
   first.accepts_connections = false;
   send_core_packets(second, 5);
+  group.run_for(2 * GatewayGroup::step_duration);
+  send_core_packets(first, 1);
   group.store.write_key(make_drain_key(GatewayId{1}), "");
   EXPECT_LT(measure_until_serving(second), 1s);
+  group.run_for(100ms);
   EXPECT_EQ(group.query_gateway(second, {}).gateway().counters().at("misrouted_packets"), 5);
 }
 

@@ -74,6 +74,48 @@ TEST_F(MaintenanceTest, QueueOfASaturatedBundleReturnsToTheGateway) {
   EXPECT_LE(report["interactive_delay_ms"]["max"], 224);
 }
 
+TEST_F(MaintenanceTest, MoveWaitsForTheEndOfASitesOutage) {
+  plan.scenario.duration = 8s;
+  plan.is_lossless = true;
+  add_blackhole(plan, 990ms, 2500ms);
+  add_fault(plan, FaultKind::server_drain, 1s, std::nullopt, {0});
+  EXPECT_EQ(run_and_expect_pass(plan)["sites"]["owner_changes"], 6);
+}
+
+TEST_F(MaintenanceTest, SilentSiteDelaysADrainByUnderFiveSeconds) {
+  plan.scenario.duration = 8s;
+  add_blackhole(plan, 990ms, 20s);
+  add_fault(plan, FaultKind::server_drain, 1s, std::nullopt, {0});
+  Simulation simulation(plan);
+  simulation.run_until(5800ms);
+  EXPECT_EQ(simulation.get_group().count_bundles()[0], 0);
+}
+
+Duration find_handover_commit_time(const SimulationPlan& plan) {
+  Simulation simulation(plan);
+  Duration time = plan.disturbances.front().start;
+  simulation.run_until(time);
+  while (time < plan.scenario.duration && read_first_shard(simulation).source() != ledger::ShardRecord::HANDOVER)
+    simulation.run_until(time += 100us);
+  return time;
+}
+
+// The parameter is the duration of the ledger's outage, which starts between the handover and its commit.
+class StalledGatewayDrainTest : public testing::TestWithParam<Duration> {};
+
+TEST_P(StalledGatewayDrainTest, QueuedPacketsArrive) {
+  SimulationPlan plan = make_test_plan(4, 12, 7s);
+  plan.scenario.servers.gateway_count = 3;
+  plan.is_lossless = true;
+  plan.disturbances.push_back(
+      {.kind = DisturbanceKind::gateway_drain, .start = 2s, .duration = 10s, .host = get_gateway_host(0)});
+  add_fault(plan, FaultKind::ledger_stop, find_handover_commit_time(plan) - 300us, GetParam());
+  EXPECT_GT(run_and_expect_pass(plan)["interactive_delay_ms"]["max"], 1000);
+}
+
+// The last one aborts the handover.
+INSTANTIATE_TEST_SUITE_P(Outages, StalledGatewayDrainTest, testing::Values(1200ms, 1300ms, 1400ms, 1500ms, 20s));
+
 TEST_F(MaintenanceTest, RollingRestartIsHitless) {
   plan.scenario.servers.seed_bids.clear();
   plan.scenario.duration = 14s;

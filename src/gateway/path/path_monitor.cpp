@@ -77,7 +77,7 @@ bool PathMonitor::handle_packet(ByteView packet, size_t packet_index) {
   const size_t path_number = get_path_number(label);
   const bool is_path_down = path_number < paths_.size() && paths_[path_number].may_drop_large_packets();
   if ((label.kind == ProbeKind::block || label.kind == ProbeKind::prefix) && !is_path_down &&
-      foreign_probes_.size() < max_foreign_probe_count && std::ranges::none_of(paths_, &RouterPath::has_silent_flows)) {
+      foreign_probes_.size() < max_foreign_probe_count && !has_silent_flows()) {
     foreign_probes_.push_back({shard_id, probe->token, probe->number});
   }
   return true;
@@ -171,8 +171,10 @@ void PathMonitor::start_round(TimePoint now) {
   for (auto& [shard_id, shard] : shards_) shard.advance_round();
   select_primary_targets();
   upstream_.advance_round();
+  // A member of a link aggregate may have failed just before a handover.
+  if (holds_shard()) sweep_end_time_ = now + FlowSweep::max_detection_time;
   for (RouterPath& path : paths_)
-    path.write_probes(rounds_.get_round(), select_idle_source(path), /*needs_sweep=*/holds_shard(), writer_);
+    path.write_probes(rounds_.get_round(), select_idle_source(path), /*needs_sweep=*/now < sweep_end_time_, writer_);
   for (auto& [shard_id, shard] : shards_) shard.write_probes(writer_);
 }
 

@@ -70,6 +70,7 @@ class PathMonitor {
       return link.has_ever_returned() && !link.is_returning() && !link.has_failed();
     });
   }
+  [[nodiscard]] bool has_silent_flows() const { return std::ranges::any_of(paths_, &RouterPath::has_silent_flows); }
   // Of the shard's IPv4 block probes.
   [[nodiscard]] RouteReturns get_route_returns(ShardId shard_id, uint32_t router_index) const;
   // Requires an earlier set_shard().
@@ -104,6 +105,7 @@ class PathMonitor {
   std::map<std::pair<ShardId, BundleId>, PrefixProbes> prefix_probes_;
   uint64_t next_prefix_sequence_ = 0;
   std::vector<ForeignProbe> foreign_probes_;
+  TimePoint sweep_end_time_ = distant_past;
   TimePoint next_round_time_ = distant_past;
   // The latest round of which a probe has returned.
   uint64_t returned_round_ = 0;

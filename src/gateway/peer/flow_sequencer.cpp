@@ -63,9 +63,23 @@ FlowSequencer::SourceId FlowSequencer::add_predecessor(TimePoint now) {
   for (auto& [key, flow] : flows_) {
     flow.source = SourceId::none;
     flow.passed = {};
-    flow.return_time = distant_past;
+    flow.has_returned_packet = false;
+    flow.return_time = flow.delivery_time = distant_past;
   }
   return predecessor_;
+}
+
+std::optional<uint64_t> FlowSequencer::assume_delivery(const TimedPacket& packet, TimePoint time) {
+  const auto [key, flow] = find_flow(packet);
+  return std::exchange(flow.delivery_time, time) != time ? std::optional(key) : std::nullopt;
+}
+
+void FlowSequencer::set_delivery_time(uint64_t flow_hash, TimePoint time) {
+  const auto entry = flows_.find(flow_hash);
+  if (entry == flows_.end()) return;
+  Flow& flow = entry->second;
+  flow.delivery_time = std::min(flow.delivery_time, time);
+  if (time < flow.min_earliest_time) flow.has_left_core_port = false;
 }
 
 TimePoint FlowSequencer::find_input_watermark(SourceId ignored_source) const {
@@ -97,6 +111,17 @@ void FlowSequencer::add_packet(SourceId source, const TimedPacket& packet) {
   append_to_flow(flow, queue_.get_end_index() - 1);
 }
 
+// It needs no wait, because it precedes every packet of the core port, and the predecessor has ordered it.
+void FlowSequencer::add_returned_packet(SourceId source, const TimedPacket& packet) {
+  Flow& flow = find_flow(packet).second;
+  filter_list(flow, [&](SourceId packet_source, const TimedPacket& earlier_packet, uint64_t /*index*/) {
+    if (packet_source == source) pass_packet(flow, source, earlier_packet);
+    return packet_source == source;
+  });
+  pass_packet(flow, source, packet);
+  flow.has_returned_packet = flow.source == source;
+}
+
 // The further flows of a bundle share one entry while the table is full.
 std::pair<uint64_t, FlowSequencer::Flow&> FlowSequencer::find_flow(const TimedPacket& packet) {
   const uint64_t hash = classifier_.classify_packet(packet.bytes).hash;
@@ -119,6 +144,7 @@ std::pair<uint64_t, FlowSequencer::Flow&> FlowSequencer::find_flow(const TimedPa
 bool FlowSequencer::may_skip_list(const Flow& flow, SourceId source, const TimedPacket& packet) const {
   if (flow.first_index != no_index && (flow.waiting_source == SourceId::none || flow.waiting_source == source))
     return false;
+  if (flow.has_returned_packet) return false;
   const bool is_current = source == flow.source && get_hop_limit(source, packet) <= flow.hop_limit;
   if (is_current && flow.first_index == no_index) return true;
   // A predecessor's backlog need not wait for its own end.
@@ -129,6 +155,7 @@ bool FlowSequencer::may_skip_list(const Flow& flow, SourceId source, const Timed
 }
 
 void FlowSequencer::pass_packet(Flow& flow, SourceId source, const TimedPacket& packet, bool follows_tail) {
+  if (source != predecessor_ && packet.latest_time < flow.delivery_time) return output_.drop_packet(packet);
   if (source != flow.source && packet.earliest_time < (follows_tail ? flow.return_time : flow.passed.latest_time)) {
     flow.return_time = flow.passed.latest_time;
     return output_.drop_packet(packet);
@@ -253,8 +280,10 @@ FlowSequencer::Evidence FlowSequencer::judge_tail(const Run& run, const Run& nex
   const TimePoint start_time = packet.estimate_latest_time();
   const bool is_measured = tail.estimated_earliest_time + tail.queueing_error + packet.queueing_error <= start_time;
   const bool has_moved = tail.estimated_latest_time <= next.estimated_earliest_time;
+  // A run that starts after a pause may have overtaken the last packets of a slower path.
+  const bool starts_first = run.start_time <= packet.earliest_time + packet.clock_error + packet.queueing_error;
   const bool fits_estimates = tail.estimated_earliest_time <= start_time + max_path_skew &&
-                              (is_expected || (run.start_time <= start_time && (is_measured || has_moved)));
+                              (is_expected || (starts_first && (is_measured || has_moved)));
   const bool is_stale = tail.is_stale || next.is_stale || packet.is_stale ||
                         packet.earliest_time + packet.clock_error < start_time - min_idle_duration;
   return !is_stale && fits_estimates ? Evidence::confirmed : Evidence::doubtful;
@@ -289,6 +318,8 @@ const FlowSequencer::Run& FlowSequencer::select_first_run(Flow& flow, const Runs
 }
 
 void FlowSequencer::advance_flow(Flow& flow) {
+  // The predecessor's watermark has passed the handover, so no further packet returns.
+  if (std::exchange(flow.has_returned_packet, false)) flow.source = SourceId::core_port;
   const Runs runs = list_runs(flow);
   const Run& current = runs.front();
   if (runs.size() == 1) return release_packets(flow, flow.source, no_deadline);

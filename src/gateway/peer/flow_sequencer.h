@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <map>
+#include <optional>
 
 #include "base/timing.h"
 #include "gateway/peer/flow_history.h"
@@ -48,6 +49,11 @@ class FlowSequencer {
   // For a gateway that has handed the shard over. The flows move from it to the core port, and what has passed here so
   // far was forwarded to it, and may return.
   SourceId add_predecessor(TimePoint now);
+  // The predecessor may have delivered packets of the flow of `packet` up to `time`, so those from other sources must
+  // be later. Returns the flow's hash at the first call for a flow.
+  std::optional<uint64_t> assume_delivery(const TimedPacket& packet, TimePoint time);
+  // Replaces that time by the predecessor's.
+  void set_delivery_time(uint64_t flow_hash, TimePoint time);
   void remove_source(SourceId source) { watermarks_.erase(source); }
   // The source has passed every packet that reached its first gateway before `time`.
   void set_watermark(SourceId source, TimePoint time) { watermarks_.at(source) = time; }
@@ -55,6 +61,8 @@ class FlowSequencer {
   void set_core_delay(Duration delay) { core_delay_ = std::min(delay, max_path_skew); }
   void add_core_packet(BundleId bundle_id, ByteView bytes, TimePoint arrival_time);
   void add_packet(SourceId source, const TimedPacket& packet);
+  // For a packet that this gateway has forwarded before the handover, and that the predecessor `source` sends back.
+  void add_returned_packet(SourceId source, const TimedPacket& packet);
   // Call it every few milliseconds while is_tracking().
   void poll(TimePoint now);
 
@@ -99,6 +107,8 @@ class FlowSequencer {
     // passed.latest_time when a packet was last dropped. The passed ones were then no tail of a slower path, so they
     // may also have overtaken that packet's successors.
     TimePoint return_time = distant_past;
+    // See assume_delivery().
+    TimePoint delivery_time = distant_past;
     // The list of its packets in `queue_`, and their lowest earliest_time.
     uint64_t first_index = no_index;
     uint64_t last_index = no_index;
@@ -109,6 +119,8 @@ class FlowSequencer {
     bool is_mixed = false;
     // The core sent it here just before the handover, and to the predecessor since. That route is too short for a tail.
     bool has_left_core_port = false;
+    // The latest packet that has passed is a returned one, so the core sent the flow here and not to `source`.
+    bool has_returned_packet = false;
     // The highest since the flow has changed to `source`.
     uint8_t hop_limit = 0;
     // At the predecessor. A lower one at the core port shows a detour.

@@ -21,6 +21,8 @@ struct TimedPacket {
   bool is_stale = false;
   // How often a gateway has forwarded it.
   uint8_t hop_count = 0;
+  // The latest of those gateways.
+  GatewayId forwarder_id{};
   // By how much the last link's propagation delay has widened each end of the interval. The *estimates* leave it out,
   // and are exact if that delay is the same in both directions.
   Duration clock_error{};

@@ -35,6 +35,7 @@ TimePoint PeerForwarder::poll(const ShardRecordCopy* record) {
     }
   }
   if (!stream_) writer_ = {};
+  if (record != nullptr) detect_dead_member();
   const bool is_needed = record != nullptr && (is_active() || !queue_.empty() || receiver_.is_tracking());
   if (stream_ && (!is_needed || record->get_tenure() != tenure_)) end_connection();
   if (!is_active()) {
@@ -67,6 +68,16 @@ void PeerForwarder::detect_link_failure() {
     link_failure_ = {peer::encode_time(start_time)};
 }
 
+// The probes can find a dead member of a link aggregate after the last packet has arrived. Counting that as an input
+// keeps a connection for the report.
+void PeerForwarder::detect_dead_member() {
+  const TimePoint start_time = context_.now - FlowSweep::max_detection_time;
+  const bool has_dead_member = input_time_ >= start_time && context_.path.has_silent_flows();
+  if (std::exchange(had_dead_member_, has_dead_member) || !has_dead_member) return;
+  link_failure_ = {peer::encode_time(start_time)};
+  input_time_ = context_.now;
+}
+
 void PeerForwarder::connect(const ShardRecordCopy& record) {
   next_connection_time_ = context_.now + connection_interval;
   tenure_ = record.get_tenure();
@@ -82,11 +93,25 @@ void PeerForwarder::connect(const ShardRecordCopy& record) {
 }
 
 bool PeerForwarder::handle_answer(uint64_t connection_number, ByteView message) {
-  return peer::ReceiverRecords::parse_message(message, [&](const peer::Answer& answer) {
-    if (connection_number != connection_count_) return;
-    if (std::exchange(answer_time_, context_.now) != distant_past) has_measured_offset_ = true;
-    clock_offset_.add_message(answer.send_time, context_.now);
+  return peer::ReceiverRecords::parse_message(message, [&](const auto& record) {
+    if (connection_number == connection_count_) handle_record(record);
   });
+}
+
+void PeerForwarder::handle_record(const peer::Answer& answer) {
+  if (std::exchange(answer_time_, context_.now) != distant_past) has_measured_offset_ = true;
+  clock_offset_.add_message(answer.send_time, context_.now);
+}
+
+// The history lacks what the holders before this gateway have delivered.
+void PeerForwarder::handle_record(const peer::FlowQuery& query) {
+  if (!stream_) return;
+  const FlowHistory& history = context_.forwarder.get_flow_history();
+  const Duration core_delay = std::min(context_.path.get_max_round_trip_time(), FlowSequencer::max_path_skew);
+  peer::FlowTimes response;
+  for (const uint64_t hash : query.flow_hashes)
+    response.times.push_back(peer::encode_time(std::max(history.get_time(hash) - core_delay, tenure_start_time_)));
+  writer_.append_record(response, *stream_);
 }
 
 void PeerForwarder::end_connection() {
@@ -106,11 +131,15 @@ void PeerForwarder::send_packet(const TimedPacket& packet) {
   }
   packet_time_ = context_.now;
   ++context_.counters[GatewayCounter::forwarded_packets];
-  writer_.append_record(
-      peer::ForwardedPacket{packet.bundle_id, counters_.count_passed_packet(packet.bundle_id),
-                            peer::encode_time(packet.earliest_time), peer::encode_time(packet.latest_time),
-                            packet.is_stale, static_cast<uint8_t>(packet.hop_count + 1), packet.bytes},
-      *stream_);
+  writer_.append_record(peer::ForwardedPacket{packet.bundle_id,
+                                              counters_.count_passed_packet(packet.bundle_id),
+                                              peer::encode_time(packet.earliest_time),
+                                              peer::encode_time(packet.latest_time),
+                                              packet.is_stale,
+                                              static_cast<uint8_t>(packet.hop_count + 1),
+                                              packet.bytes,
+                                              {packet.forwarder_id}},
+                        *stream_);
 }
 
 // The holder takes the offset between the clocks from it. So it precedes the queued packets, in a message of its own

@@ -21,6 +21,8 @@ class PeerForwarder {
 
   // Call it for each packet from the core.
   void record_input() { has_input_ = true; }
+  // Call it when this gateway starts to serve the shard.
+  void record_tenure_start() { tenure_start_time_ = context_.now; }
   // The holder of `tenure` waits for this gateway's markers, and knows the offset between the clocks.
   void record_handover(Incarnation tenure) {
     has_input_ = true;
@@ -46,8 +48,11 @@ class PeerForwarder {
  private:
   [[nodiscard]] bool has_responsive_holder() const;
   void detect_link_failure();
+  void detect_dead_member();
   void connect(const ShardRecordCopy& record);
   bool handle_answer(uint64_t connection_number, ByteView message);
+  void handle_record(const peer::Answer& answer);
+  void handle_record(const peer::FlowQuery& query);
   void end_connection();
   void send_packet(const TimedPacket& packet);
   void send_marker();
@@ -68,6 +73,7 @@ class PeerForwarder {
   std::vector<peer::ForwardedProbe> probes_;
   std::optional<peer::LinkFailure> link_failure_;
   bool had_link_failure_ = false;
+  bool had_dead_member_ = false;
   // Of the latest answer on `stream_`.
   TimePoint answer_time_ = distant_past;
   // The holder has answered a marker. A delay of the first one would otherwise shift the times of the first packets.
@@ -80,6 +86,7 @@ class PeerForwarder {
   TimePoint input_time_ = distant_past;
   // A holder's own probes cover the time before this.
   TimePoint start_time_ = distant_past;
+  TimePoint tenure_start_time_ = distant_past;
   // Of the latest forwarded packet.
   TimePoint packet_time_ = distant_past;
 };

@@ -7,12 +7,17 @@ namespace {
 constexpr Duration max_connection_delay = timing::progress_timeout;
 // After a stall or a takeover, several gateways withdraw and restore their routes in any order.
 constexpr Duration max_flapping_duration = 2 * timing::stall_timeout;
+// A FlowQuery fits into one message of a MessageWriter, and delays the predecessor's first packets.
+constexpr size_t max_queried_flow_count = 7000;
 
 }  // namespace
 
-void PeerReceiver::expect_forwarder(GatewayId gateway_id, const peer::ClockOffsetRange& clock_offset) {
+void PeerReceiver::expect_forwarder(GatewayId gateway_id, const peer::ClockOffsetRange& clock_offset,
+                                    TimePoint delivery_end_time) {
   handover_time_ = context_.now;
-  oldest_waiting_time_ = std::min(output_.get_earliest_time(), get_watermark());
+  output_.drop_packets_before(std::min(delivery_end_time, context_.now - max_connection_delay));
+  oldest_waiting_time_ =
+      std::min(output_.get_earliest_time(), get_watermark() - context_.path.get_max_round_trip_time());
   link_failure_times_.clear();
   // The output's packets precede those of the core port that already wait.
   const FlowSequencer::SourceId source =
@@ -22,7 +27,14 @@ void PeerReceiver::expect_forwarder(GatewayId gateway_id, const peer::ClockOffse
                     .receive_time = context_.now,
                     .clock_offset = clock_offset,
                     .is_predecessor = true});
-  output_.take_packets(output_.size(), [&](const TimedPacket& packet) { sequencer_.add_packet(source, packet); });
+  std::vector<uint64_t>& flow_hashes = peers_.back().query.flow_hashes;
+  output_.take_packets(output_.size(), [&](const TimedPacket& packet) {
+    if (packet.earliest_time < delivery_end_time) {
+      const std::optional<uint64_t> hash = sequencer_.assume_delivery(packet, delivery_end_time);
+      if (hash && flow_hashes.size() < max_queried_flow_count) flow_hashes.push_back(*hash);
+    }
+    sequencer_.add_packet(source, packet);
+  });
   if (source != FlowSequencer::SourceId::core_port) sequencer_.remove_source(source);
 }
 
@@ -56,7 +68,12 @@ void PeerReceiver::add_connection(StreamId stream_id, SecureStream& stream, cons
   }
   peer->stream_id = stream_id;
   peer->receive_time = now;
-  send_answer(stream);
+  if (peer->query.flow_hashes.empty()) return send_answer(stream);
+  // In one message, so that the forwarder sends no marker in between.
+  MessageWriter<peer::ReceiverRecords> writer;
+  writer.append_record(peer::Answer{peer::encode_time(now)}, stream);
+  writer.append_record(peer->query, stream);
+  writer.flush(stream);
 }
 
 void PeerReceiver::send_answer(SecureStream& stream) const {
@@ -106,6 +123,7 @@ void PeerReceiver::handle_record(Peer& peer, const peer::ForwardedPacket& record
                      .latest_time = TimePoint(Duration(record.latest_time) + max_offset),
                      .is_stale = record.is_stale || may_flap || queueing_error > FlowSequencer::max_path_skew,
                      .hop_count = record.hop_count,
+                     .forwarder_id = peer.gateway_id,
                      .clock_error = clock_error,
                      .queueing_error = queueing_error};
   if (arrival_time < std::max(peer.min_packet_time, context_.now - FlowSequencer::max_packet_age))
@@ -114,7 +132,11 @@ void PeerReceiver::handle_record(Peer& peer, const peer::ForwardedPacket& record
   if (peer.is_predecessor && packet.hop_count > 1 && packet.earliest_time < handover_time_)
     packet.earliest_time =
         std::min(packet.earliest_time, std::max(oldest_waiting_time_, output_.get_min_packet_time()));
-  sequencer_.add_packet(peer.source, packet);
+  if (!peer.is_predecessor || record.previous_forwarder_id.value != context_.options.gateway_id)
+    return sequencer_.add_packet(peer.source, packet);
+  // Two links have widened the times of a packet that this gateway has forwarded, but it precedes all that wait here.
+  packet.latest_time = std::max(packet.earliest_time, std::min(packet.latest_time, oldest_waiting_time_));
+  sequencer_.add_returned_packet(peer.source, packet);
 }
 
 void PeerReceiver::handle_record(Peer& /*peer*/, const peer::ForwardedProbe& record) {
@@ -124,6 +146,13 @@ void PeerReceiver::handle_record(Peer& /*peer*/, const peer::ForwardedProbe& rec
 void PeerReceiver::handle_record(Peer& peer, const peer::LinkFailure& failure) {
   link_failure_times_[peer.gateway_id] =
       TimePoint(Duration(failure.start_time) + peer.clock_offset.get_min_offset(context_.now));
+}
+
+void PeerReceiver::handle_record(Peer& peer, const peer::FlowTimes& response) {
+  const std::vector<uint64_t> flow_hashes = std::exchange(peer.query.flow_hashes, {});
+  const Duration offset = peer.clock_offset.get_min_offset(context_.now) + peer.clock_offset.get_propagation_delay();
+  for (size_t index = 0; index < std::min(flow_hashes.size(), response.times.size()); ++index)
+    sequencer_.set_delivery_time(flow_hashes[index], TimePoint(Duration(response.times[index]) + offset));
 }
 
 void PeerReceiver::handle_stream_closed(StreamId stream_id) {

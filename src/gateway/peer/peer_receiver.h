@@ -19,7 +19,9 @@ class PeerReceiver {
 
   // The gateway has handed the shard over, so every flow waits for it although it has not connected yet.
   // `clock_offset` is that of the connection which has carried the handover.
-  void expect_forwarder(GatewayId gateway_id, const peer::ClockOffsetRange& clock_offset);
+  // The output's packets from before `delivery_end_time` pass only if it reports that it has delivered no later ones.
+  void expect_forwarder(GatewayId gateway_id, const peer::ClockOffsetRange& clock_offset,
+                        TimePoint delivery_end_time = distant_past);
   // Call it while that gateway cannot connect, because the handover is not committed.
   void restart_connection_timeout();
   // Call it when the handover has failed.
@@ -51,12 +53,14 @@ class PeerReceiver {
     peer::ClockOffsetRange clock_offset;
     bool is_predecessor = false;
     bool has_ended = false;
+    peer::FlowQuery query;
   };
 
   void handle_record(Peer& peer, const peer::Marker& marker);
   void handle_record(Peer& peer, const peer::ForwardedPacket& record);
   void handle_record(Peer& peer, const peer::ForwardedProbe& record);
   void handle_record(Peer& peer, const peer::LinkFailure& failure);
+  void handle_record(Peer& peer, const peer::FlowTimes& response);
   static void handle_record(Peer& peer, const peer::ForwardingEnd& /*record*/) { peer.has_ended = true; }
   void send_answer(SecureStream& stream) const;
   void remove_peer(std::vector<Peer>::iterator peer);

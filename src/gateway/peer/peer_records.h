@@ -75,7 +75,9 @@ struct ForwardedPacket {
   bool is_stale = false;
   uint8_t hop_count = 0;
   ByteView bytes;
-  STACKBOND_FIELDS(bundle_id, sender, earliest_time, latest_time, is_stale, hop_count, bytes);
+  // From which the sender has received it, or 0.
+  AppendedField<GatewayId> previous_forwarder_id;
+  STACKBOND_FIELDS(bundle_id, sender, earliest_time, latest_time, is_stale, hop_count, bytes, previous_forwarder_id);
 };
 
 // See ForeignProbe.
@@ -102,7 +104,21 @@ struct Answer {
   STACKBOND_FIELDS(send_time);
 };
 
-using ReceiverRecords = RecordList<Answer>;
-using ForwarderRecords = RecordList<Marker, ForwardedPacket, ForwardedProbe, LinkFailure, ForwardingEnd>;
+// It follows the first Answer to a predecessor, and names the flows that had packets waiting at the handover.
+struct FlowQuery {
+  // Those of identify_flow().
+  std::vector<uint64_t> flow_hashes;
+  STACKBOND_FIELDS(flow_hashes);
+};
+
+// The response to a FlowQuery. It precedes every Marker.
+struct FlowTimes {
+  // For each flow, the estimated time at which the core sent its last packet that a holder may have delivered.
+  std::vector<uint64_t> times;
+  STACKBOND_FIELDS(times);
+};
+
+using ReceiverRecords = RecordList<Answer, FlowQuery>;
+using ForwarderRecords = RecordList<Marker, ForwardedPacket, ForwardedProbe, LinkFailure, ForwardingEnd, FlowTimes>;
 
 }  // namespace stackbond::peer

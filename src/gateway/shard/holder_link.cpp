@@ -6,7 +6,7 @@ namespace stackbond {
 namespace {
 
 constexpr Duration holder_silence_timeout = standby::takeover_delay + standby::heartbeat_interval;
-// Three keepalives of a holder that awaits the result of its handover.
+// A holder of release 0.4.0 that awaits the result of its handover sends one keepalive per second.
 constexpr Duration handover_silence_timeout = 3s;
 
 template <typename Record>
@@ -52,9 +52,9 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
 void HolderLink::handle_record(const standby::Handover& handover) {
   set_phase(Phase::handed_over);
   // The holder may have delivered later packets than those that waited here while it still received some.
-  if (!shard_.peer_forwarder.is_ready())
-    shard_.packets.drop_packets_before(phase_time_ - Duration(handover.core_silence_duration));
-  shard_.peer_receiver.expect_forwarder(shard_.record.get_holder_id(), clock_offset_);
+  const TimePoint delivery_end_time =
+      shard_.peer_forwarder.is_ready() ? distant_past : phase_time_ - Duration(handover.core_silence_duration);
+  shard_.peer_receiver.expect_forwarder(shard_.record.get_holder_id(), clock_offset_, delivery_end_time);
   shard_.accounted_time = decode_accounted_time(handover, phase_time_);
   has_unlisted_outage_ = shard_.accounted_time < phase_time_ - 2 * standby::heartbeat_interval;
   shard_.replicated_tenure = tenure_;

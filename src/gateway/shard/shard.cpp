@@ -45,6 +45,8 @@ Shard::Shard(ShardContext& context, ShardId shard_id, const ShardDirectory::Entr
 
 TimePoint Shard::poll() {
   const TimePoint receiver_time = state_.peer_receiver.poll();
+  state_.record.apply_entry(state_.placement.record);
+  if (finish_last_writes()) return context_.now + 1ms;
   follow_ledger();
   follow_votes();
   state_.counters.poll(is_serving());
@@ -116,8 +118,19 @@ void Shard::start_following_addresses(std::unique_ptr<NoticeReader> notices) {
       [this](const NoticeReader::Notice& notice) { get_fence().apply_addresses(notice.bundle_id, notice.record); });
 }
 
+// Their probes confirm them, and prove that none waits in the kernel, as a later offer tells the successor. If no probe
+// returns, the path soon becomes unusable, and the kernel drops them.
+bool Shard::finish_last_writes() {
+  if (!is_serving() || served_tenure_ == state_.record.get_tenure() ||
+      !context_.forwarder.may_have_waiting_writes(state_.id))
+    return false;
+  context_.forwarder.set_lease_deadline(state_.id, distant_past);
+  update_diversion();
+  state_.request_poll();
+  return true;
+}
+
 void Shard::follow_ledger() {
-  state_.record.apply_entry(state_.placement.record);
   const std::pair version(state_.record.get_revision(), context_.directory.get_version());
   if (std::exchange(followed_version_, version) == version) return;
   if (served_tenure_ != Incarnation{} && served_tenure_ != state_.record.get_tenure()) end_served_tenure();
@@ -155,9 +168,6 @@ void Shard::end_served_tenure() {
   const bool is_handover =
       Incarnation{state_.record.get_record().first_tenure()} == served_first_tenure_ && !is_serving();
   if (is_named_holder() || is_handover) return;
-  // An offer tells the successor that no packet can follow, but one may wait in the kernel until its deadline.
-  if (context_.forwarder.may_have_waiting_writes(state_.id))
-    state_.min_offer_time = context_.now + standby::lease_duration;
   state_.position_reporter.finish_tenure(tenure);
   state_.packets.reject_packets_before(no_deadline);
   state_.counters.handle_replacement();
@@ -169,6 +179,10 @@ void Shard::request_lease() {
   const auto* holder = std::get_if<HolderRole>(&role_);
   // Without its requests, the witnesses report a holder that cannot serve as silent, and another gateway replaces it.
   if (holder != nullptr && !holder->is_unreachable() && !holder->is_outvoted()) held = {state_.id, served_tenure_};
+  // A third gateway's takeover could precede a slow commit, and would lose the queued packets.
+  const auto* handover = std::get_if<HandoverRole>(&role_);
+  if (handover != nullptr && handover->is_planned && handover->link->has_responsive_successor())
+    held.tenure = served_tenure_;
   if (acquiring != nullptr && acquiring->is_committed()) held.tenure = acquiring->get_tenure();
   if (context_.is_stopping) held.tenure = {};
   context_.witnesses.set_held_shard(held, is_serving() ? get_copied_time(state_) : distant_past);
@@ -241,6 +255,8 @@ std::nullopt_t Shard::become_idle(bool keeps_packets) {
 std::nullopt_t Shard::resume_tenure() {
   spdlog::warn("resuming a shard after an aborted handover: shard_id={}", to_underlying(state_.id));
   state_.counters.start_tenure(/*is_exact=*/true);
+  // The terms have ended, so the queued packets wait for the owners' claims.
+  state_.replicator.start_recovery(/*is_exact=*/true);
   // A draining holder waits for the standby's next offer.
   state_.change_time = context_.now;
   return start_serving(state_.get_self_id(), /*has_outage=*/false);
@@ -283,6 +299,7 @@ std::optional<TimePoint> Shard::poll_role(AcquiringRole& role) {
   if (!role.is_ready()) return deadline;
   spdlog::info("serving a shard: shard_id={}", to_underlying(state_.id));
   served_tenure_ = role.get_tenure();
+  state_.peer_forwarder.record_tenure_start();
   served_first_tenure_ = Incarnation{state_.record.get_record().first_tenure()};
   state_.counters.start_tenure(role.has_exact_state());
   served_takeover_number_ = state_.record.get_record().takeover_number();
@@ -305,7 +322,8 @@ std::optional<TimePoint> Shard::poll_role(HolderRole& role) {
   if (!link) return become_idle();
   link->hand_over();
   const bool had_no_path = role.get_handover_reason() == HandoverReason::core_path_down;
-  return set_role<HandoverRole>(std::move(link), context_.now, lease_deadline, had_no_path);
+  return set_role<HandoverRole>(std::move(link), context_.now, lease_deadline, had_no_path,
+                                is_planned(*role.get_handover_reason()));
 }
 
 std::optional<TimePoint> Shard::poll_role(HandoverRole& role) {

@@ -20,6 +20,7 @@ struct HandoverRole {
   // The core then uses the successor. If the path returned, this gateway's routes would take the flows back for too
   // short a time to tell their order.
   bool had_no_path = false;
+  bool is_planned = false;
 };
 
 //   Idle        -> Standby     the placement asks for an offer, the record names this gateway, or the holder is silent
@@ -129,6 +130,8 @@ class Shard {
     return std::holds_alternative<Role>(role_);
   }
 
+  // Stops the writes of a replaced holder. Returns whether some still have no verdict.
+  bool finish_last_writes();
   void follow_ledger();
   void follow_votes();
   void end_served_tenure();

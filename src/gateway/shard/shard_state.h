@@ -31,9 +31,8 @@ struct ShardState {
   [[nodiscard]] TimePoint get_offer_time() const {
     // The holder may read the offer and remove its standby for a gateway that cannot replicate.
     if (context.witnesses.lacks_primary_key()) return no_deadline;
-    if (holder_silence_time == no_deadline || context.is_stopping)
-      return std::max(min_offer_time, get_planned_offer_time());
-    return std::max(min_offer_time, std::min(holder_silence_time + get_drain_delay(), get_planned_offer_time()));
+    if (holder_silence_time == no_deadline || context.is_stopping) return get_planned_offer_time();
+    return std::min(holder_silence_time + get_drain_delay(), get_planned_offer_time());
   }
   [[nodiscard]] TimePoint get_planned_offer_time() const {
     // The offer of an earlier holder ends its successor's wait. After a handover nobody waits.
@@ -89,8 +88,6 @@ struct ShardState {
   // Since when the record names this gateway as the standby, and until when it ranks low after a removal for a fault.
   TimePoint naming_time = no_deadline;
   TimePoint suspicion_end_time = distant_past;
-  // The latest deadline of the unconfirmed writes of a lost tenure.
-  TimePoint min_offer_time = distant_past;
   TimePoint acquisition_time = no_deadline;
   // The tenure of whose state the fence has a complete copy, or 0.
   Incarnation replicated_tenure{};

@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t max_replication_backlog_size = size_t{4} << 20;
 // A handover lasts as long as a ledger outage. The standby answers each keepalive, so neither side times out.
-constexpr Duration handover_keepalive_interval = 1s;
+constexpr Duration handover_keepalive_interval = standby::heartbeat_interval;
 
 }  // namespace
 
@@ -25,7 +25,7 @@ StandbyLink::StandbyLink(ShardState& shard, StreamId stream_id, SecureStream& st
 }
 
 bool StandbyLink::handle_message(ByteView message) {
-  if (message.empty()) has_keepalive_answer_ = true;
+  if (message.empty()) keepalive_answer_time_ = context_.now;
   return standby::StandbyRecords::parse_message(message, [this](const auto& record) { handle_record(record); });
 }
 
@@ -96,6 +96,7 @@ void StandbyLink::hand_over() {
   send_bundles(SIZE_MAX);
   writer_.append_record(handover, *stream_);
   is_handed_over_ = true;
+  handover_time_ = context_.now;
   next_heartbeat_time_ = context_.now + handover_keepalive_interval;
   // The trunks' packets are older than those that wait already. Their hop count tells the successor that they do not
   // show the core's current route, and their earliest time precedes the packets that wait at the successor.

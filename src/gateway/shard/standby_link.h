@@ -24,7 +24,11 @@ class StandbyLink {
   // Returns whether the standby has given the shard back after hand_over().
   [[nodiscard]] bool is_aborted() const { return is_aborted_; }
   // Returns whether the standby has answered after hand_over(), and will abort if its commit gets no result.
-  [[nodiscard]] bool expects_abort() const { return has_keepalive_answer_; }
+  [[nodiscard]] bool expects_abort() const { return keepalive_answer_time_ >= handover_time_ + timing::stall_timeout; }
+  // Returns whether the standby has the handover, and still answers.
+  [[nodiscard]] bool has_responsive_successor() const {
+    return context_.now < keepalive_answer_time_ + standby::response_timeout;
+  }
   [[nodiscard]] bool is_closed() const { return stream_ == nullptr; }
   [[nodiscard]] StreamId get_stream_id() const { return stream_id_; }
   [[nodiscard]] GatewayId get_standby_id() const { return standby_id_; }
@@ -72,7 +76,8 @@ class StandbyLink {
   peer::ClockOffsetBound clock_offset_;
   TimePoint next_heartbeat_time_ = distant_past;
   int unanswered_heartbeat_count_ = 0;
-  bool has_keepalive_answer_ = false;
+  TimePoint handover_time_;
+  TimePoint keepalive_answer_time_ = distant_past;
   bool is_handed_over_ = false;
   bool is_aborted_ = false;
 };
