@@ -19,7 +19,7 @@ namespace stackbond {
 struct ReceivedDatagram {
   DatagramPath path;
   ByteView payload;
-  // When the kernel received it, from a DatagramRing or with UdpOptions::has_arrival_times. A step of the wall clock or
+  // When the kernel received it, from a DatagramRing or with enable_arrival_times(). A step of the wall clock or
   // a time namespace can falsify it.
   TimePoint arrival_time = no_deadline;
 };

@@ -66,13 +66,16 @@ UdpSocket::UdpSocket(const UdpOptions& options)
     set_ipv6_options(descriptor, options);
   }
   if (options.is_gro_enabled) set_socket_option(descriptor, IPPROTO_UDP, UDP_GRO, 1, "UDP_GRO");
-  if (options.has_arrival_times) set_socket_option(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1, "SO_TIMESTAMPNS");
   if (options.is_port_shared) set_socket_option(descriptor, SOL_SOCKET, SO_REUSEPORT, 1, "SO_REUSEPORT");
   if (options.interface_index != 0) {
     set_socket_option(descriptor, SOL_SOCKET, SO_BINDTOIFINDEX, static_cast<int>(options.interface_index),
                       "SO_BINDTOIFINDEX");
   }
   local_address_ = bind_socket(descriptor, options.local_address);
+}
+
+void UdpSocket::enable_arrival_times() const {
+  set_socket_option(descriptor_.get(), SOL_SOCKET, SO_TIMESTAMPNS, 1, "SO_TIMESTAMPNS");
 }
 
 uint32_t UdpSocket::get_receive_drop_count() const {

@@ -24,8 +24,6 @@ struct UdpOptions {
   bool is_fragmentation_allowed = false;
   bool is_gro_enabled = true;
   bool is_port_shared = false;
-  // Sets ReceivedDatagram::arrival_time.
-  bool has_arrival_times = false;
   // For each direction. Without CAP_NET_ADMIN, net.core.rmem_max and net.core.wmem_max limit it.
   int buffer_size = 8 << 20;
 };
@@ -41,6 +39,8 @@ class UdpSocket {
   [[nodiscard]] const SocketAddress& get_local_address() const { return local_address_; }
   [[nodiscard]] bool has_per_datagram_address() const { return has_per_datagram_address_; }
   [[nodiscard]] bool is_fragmentation_allowed() const { return is_fragmentation_allowed_; }
+  // Makes a UdpReceiver set ReceivedDatagram::arrival_time. The kernel then reads its clock for every packet of the host.
+  void enable_arrival_times() const;
   // Returns the number of datagrams that the kernel dropped because the receive buffer was full.
   [[nodiscard]] uint32_t get_receive_drop_count() const;
 

@@ -43,7 +43,7 @@ class DatagramRingTest : public testing::TestWithParam<const char*> {
   UdpSocket destination{{.local_address = parse_address(GetParam())}};
   UdpSender sender{source};
   UnitCapabilities capabilities;
-  DatagramRing ring{destination, 128 << 10};
+  DatagramRing ring{destination, DatagramRing::min_ring_size};
   uint32_t drop_count = 0;
 };
 

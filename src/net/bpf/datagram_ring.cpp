@@ -10,13 +10,13 @@
 namespace stackbond {
 namespace {
 
-auto load_ring_program(uint32_t ring_size) {
+auto load_ring_program(uint32_t ring_size, uint32_t urgent_ring_size) {
   enable_libbpf_logging();
   std::unique_ptr<datagram_ring_bpf, void (*)(datagram_ring_bpf*)> object(datagram_ring_bpf__open(),
                                                                           datagram_ring_bpf__destroy);
   if (!object) throw_system_error("cannot open the BPF program");
   bpf_map__set_max_entries(object->maps.ring, ring_size);
-  bpf_map__set_max_entries(object->maps.urgent_ring, ring_size);
+  bpf_map__set_max_entries(object->maps.urgent_ring, urgent_ring_size);
   check_bpf_call(datagram_ring_bpf__load(object.get()), "cannot load the BPF program");
   return object;
 }
@@ -34,9 +34,9 @@ uint32_t to_urgent_time(TimePoint time) {
 
 }  // namespace
 
-DatagramRing::DatagramRing(const UdpSocket& socket, uint32_t ring_size)
-    : object_(load_ring_program(ring_size)),
-      readers_{RingReader(get_descriptor(), ring_size), RingReader(get_descriptor(Lane::urgent), ring_size)},
+DatagramRing::DatagramRing(const UdpSocket& socket, uint32_t ring_size, uint32_t urgent_ring_size)
+    : object_(load_ring_program(ring_size, urgent_ring_size)),
+      readers_{RingReader(get_descriptor(), ring_size), RingReader(get_descriptor(Lane::urgent), urgent_ring_size)},
       local_address_(socket.get_local_address()) {
   set_socket_option(socket.get_descriptor(), SOL_SOCKET, SO_ATTACH_BPF, bpf_program__fd(object_->progs.sb_receive_udp),
                     "SO_ATTACH_BPF");

@@ -14,9 +14,10 @@ class DatagramRing {
  public:
   enum class Lane : uint8_t { normal, urgent };
 
-  // `ring_size` is for each lane, and a power of two of at least 128 KiB. Throws std::system_error, also without
-  // CAP_BPF.
-  DatagramRing(const UdpSocket& socket, uint32_t ring_size);
+  static constexpr uint32_t min_ring_size = 128 << 10;
+
+  // Each size is a power of two of at least min_ring_size. Throws std::system_error, also without CAP_BPF.
+  DatagramRing(const UdpSocket& socket, uint32_t ring_size, uint32_t urgent_ring_size = min_ring_size);
 
   // Readable from the arrival of a datagram until an empty batch is released.
   [[nodiscard]] int get_descriptor(Lane lane = Lane::normal) const;

@@ -23,31 +23,31 @@ static_assert(urgent_key_offset == worker_selector_offset);
 
 }  // namespace
 
-WorkerEndpoint::WorkerEndpoint(UdpSocket socket, const UdpSenderOptions& options, UdpReceiver& receiver,
+WorkerEndpoint::WorkerEndpoint(Kind kind, UdpSocket socket, const UdpSenderOptions& options, UdpReceiver& receiver,
                                BatchHandler handle_batch)
-    : socket_(std::move(socket)),
+    : kind_(kind),
+      socket_(std::move(socket)),
       sender_(socket_, options),
       receiver_(receiver),
-      handle_batch_(std::move(handle_batch)) {}
-
-void WorkerEndpoint::attach_ring() {
+      handle_batch_(std::move(handle_batch)) {
   try {
-    ring_.emplace(socket_, ring_size);
+    ring_.emplace(socket_, ring_size, kind == Kind::site ? ring_size : DatagramRing::min_ring_size);
   } catch (const std::system_error& error) {
     spdlog::warn("socket {}: receiving with system calls, which takes more CPU time: {}",
                  get_local_address().to_string(), error.what());
+    socket_.enable_arrival_times();
   }
 }
 
 void WorkerEndpoint::add_readers(EventLoop& loop) {
   loop.add_reader(ring_ ? ring_->get_descriptor() : socket_.get_descriptor(),
                   [this] { return read_lane(Lane::normal); });
-  if (ring_) loop.add_reader(ring_->get_descriptor(Lane::urgent), [this] { return read_lane(Lane::urgent); });
+  if (has_urgent_lane()) loop.add_reader(ring_->get_descriptor(Lane::urgent), [this] { return read_lane(Lane::urgent); });
 }
 
 void WorkerEndpoint::read_datagrams() {
   read_lane(Lane::normal);
-  if (ring_) read_lane(Lane::urgent);
+  if (has_urgent_lane()) read_lane(Lane::urgent);
 }
 
 bool WorkerEndpoint::read_lane(Lane lane) {
@@ -73,7 +73,7 @@ bool WorkerEndpoint::read_ring(Lane lane, TimePoint start_time) {
     if (!ring_->release_batch()) return false;
     const Duration max_duration =
         std::clamp(delay / read_duration_divisor, min_normal_read_duration, max_normal_read_duration);
-    if (lane == Lane::normal && now - start_time >= max_duration) break;
+    if (has_urgent_lane() && lane == Lane::normal && now - start_time >= max_duration) break;
   }
   return true;
 }
@@ -81,7 +81,7 @@ bool WorkerEndpoint::read_ring(Lane lane, TimePoint start_time) {
 void WorkerEndpoint::flush(TimePoint now) {
   if (drop_log_.start_interval(now))
     drop_log_.log_new_drops(get_local_address(), read_drop_count(), sender_.get_counters());
-  if (ring_) ring_->set_time(now);
+  if (has_urgent_lane()) ring_->set_time(now);
   sender_.flush();
 }
 

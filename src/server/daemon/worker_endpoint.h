@@ -25,18 +25,18 @@ class WorkerEndpoint {
  public:
   using BatchHandler = std::function<void(std::span<const ReceivedDatagram>, ArrivalWindow)>;
 
-  // `receiver` must outlive the endpoint.
-  WorkerEndpoint(UdpSocket socket, const UdpSenderOptions& options, UdpReceiver& receiver, BatchHandler handle_batch);
+  enum class Kind : uint8_t { site, tunnel };
+
+  // Receives through a DatagramRing, if the process may load one. `receiver` must outlive the endpoint.
+  WorkerEndpoint(Kind kind, UdpSocket socket, const UdpSenderOptions& options, UdpReceiver& receiver, BatchHandler handle_batch);
   WorkerEndpoint(const WorkerEndpoint&) = delete;
   WorkerEndpoint& operator=(const WorkerEndpoint&) = delete;
 
-  // Receives through a DatagramRing from now on, if the process may load one.
-  void attach_ring();
   // Makes `loop` call the batch handler.
   void add_readers(EventLoop& loop);
   // With a ring, the bundle's datagrams pass those of the others until about `end_time`.
   void prioritize_bundle(BundleId bundle_id, TimePoint end_time) {
-    if (ring_) ring_->set_urgent_key(to_underlying(bundle_id), end_time);
+    if (has_urgent_lane()) ring_->set_urgent_key(to_underlying(bundle_id), end_time);
   }
 
   [[nodiscard]] const SocketAddress& get_local_address() const { return socket_.get_local_address(); }
@@ -51,10 +51,12 @@ class WorkerEndpoint {
  private:
   using Lane = DatagramRing::Lane;
 
+  [[nodiscard]] bool has_urgent_lane() const { return ring_ && kind_ == Kind::site; }
   // These two return whether they have left datagrams unread.
   bool read_lane(Lane lane);
   bool read_ring(Lane lane, TimePoint start_time);
 
+  Kind kind_;
   UdpSocket socket_;
   UdpSender sender_;
   UdpDropLog drop_log_;

@@ -38,14 +38,13 @@ std::unique_ptr<FrameSocket> open_frame_socket(const ServerOptions& options) {
 std::vector<WorkerSockets> open_worker_sockets(const ServerOptions& options) {
   const UdpOptions tunnel_options{.local_address = options.tunnel_address,
                                   .is_fragmentation_allowed = true,
-                                  .is_gro_enabled = true,
-                                  .has_arrival_times = true};
+                                  .is_gro_enabled = true};
   std::vector<WorkerSockets> result;
   for (UdpSocket& socket : open_steered_sockets(tunnel_options, options.worker_count, worker_selector_offset)) {
     result.push_back({.tunnel_socket = std::move(socket)});
   }
   for (const SocketAddress& address : options.published_addresses) {
-    auto sockets = open_steered_sockets({.local_address = address, .has_arrival_times = true}, options.worker_count,
+    auto sockets = open_steered_sockets({.local_address = address}, options.worker_count,
                                         worker_selector_offset);
     for (size_t index = 0; index < sockets.size(); ++index) {
       result[index].site_sockets.push_back(std::move(sockets[index]));
@@ -58,7 +57,7 @@ WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, 
                            ChannelQuota& channel_quota)
     : loop_(batch_interval, unbatched_iteration_count),
       frame_socket_(open_frame_socket(options)),
-      tunnel_endpoint_(std::move(sockets.tunnel_socket), get_tunnel_sender_options(options, frame_socket_.get()),
+      tunnel_endpoint_(WorkerEndpoint::Kind::tunnel, std::move(sockets.tunnel_socket), get_tunnel_sender_options(options, frame_socket_.get()),
                        receiver_, std::bind_front(&WorkerThread::handle_tunnel_datagrams, this)),
       tunnel_steering_{worker_index, options.worker_count, worker_selector_offset},
       trunks_(loop_,
@@ -85,9 +84,8 @@ WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, 
                    },
                .has_room_for_tcp_channel = std::bind_front(&TcpChannelTable::has_room, &tcp_channels_)}) {
   for (UdpSocket& socket : sockets.site_sockets) {
-    site_endpoints_.emplace_back(std::move(socket), UdpSenderOptions{.frame_socket = frame_socket_.get()}, receiver_,
+    site_endpoints_.emplace_back(WorkerEndpoint::Kind::site, std::move(socket), UdpSenderOptions{.frame_socket = frame_socket_.get()}, receiver_,
                                  std::bind_front(&WorkerThread::handle_site_datagrams, this));
-    site_endpoints_.back().attach_ring();
   }
   add_descriptors();
   thread_ = std::thread(&WorkerThread::run, this, worker_index);

@@ -57,7 +57,8 @@ TimePoint read_bpf_clock() {
 }
 
 TimePoint read_arrival_time() {
-  const UdpSocket socket({.local_address = {IpAddress::from_ipv4(INADDR_LOOPBACK), 0}, .has_arrival_times = true});
+  const UdpSocket socket({.local_address = {IpAddress::from_ipv4(INADDR_LOOPBACK), 0}});
+  socket.enable_arrival_times();
   UdpSender sender(socket);
   sender.send_datagram({.remote = socket.get_local_address()}, Bytes(1));
   sender.flush();
