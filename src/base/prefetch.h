@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <functional>
 #include <utility>
 
 namespace stackbond {
@@ -24,15 +25,6 @@ inline void prefetch_memory(const void* address, size_t size) {
   if (size > alignof(std::max_align_t)) prefetch_line(begin + size - 1);
 }
 
-// For a packet's bytes. More loads into the L2 cache than into the L1 cache can be outstanding.
-inline void prefetch_payload(const void* address, size_t size) {
-  const auto* const begin = static_cast<const char*>(address);
-  for (size_t offset = 0; offset < size + cache_line_size - 1; offset += cache_line_size) {
-    __builtin_prefetch(begin + std::min(offset, size - 1), /*rw=*/0, /*locality=*/2);
-    asm volatile("");
-  }
-}
-
 // For the hash tables of Abseil. Inlining keeps g++ from removing the call.
 template <typename Table, typename Key>
 [[gnu::flatten]] void prefetch_table_entry(const Table& table, const Key& key) {
@@ -52,18 +44,24 @@ void prefetch_object(const T& object) {
 
 // Prefetches for a sequence of items whose state is a tree of pointers. Level N of the tree can be prefetched only once
 // level N - 1 has arrived, so each level of an item is requested `distance` items after the previous level. Handling
-// that many items should take about as long as a load from memory.
+// that many items should take at least as long as a load from memory. They form a group, whose prefetches are adjacent:
+// one that misses the TLB blocks the later instructions, and only adjacent misses overlap.
 // Calls handle_item(index) for each item, after prefetch_item(index, level) for each of its levels.
 template <int LevelCount, typename Prefetcher, typename Handler>
 void run_prefetch_pipeline(size_t item_count, size_t distance, Prefetcher prefetch_item, Handler handle_item) {
   if (item_count == 0) return;
-  for (size_t step = 0; step < item_count + LevelCount * distance; ++step) {
+  // Before the first item, `begin` has wrapped around.
+  const auto visit_group = [=](size_t begin, auto visit_item) {
+    if (begin >= item_count) return;
+    for (size_t index = begin; index < std::min(begin + distance, item_count); ++index) visit_item(index);
+  };
+  for (size_t step = 0; step < item_count + LevelCount * distance; step += distance) {
     // With a constant level, inlining leaves only the prefetch instructions of that level.
     [&]<int... Levels>(std::integer_sequence<int, Levels...>) __attribute__((flatten)) {
-      ((step - Levels * distance < item_count ? prefetch_item(step - Levels * distance, Levels) : void()), ...);
+      (visit_group(step - Levels * distance, [&](size_t index) { prefetch_item(index, Levels); }), ...);
     }
     (std::make_integer_sequence<int, LevelCount>());
-    if (step >= LevelCount * distance) handle_item(step - LevelCount * distance);
+    visit_group(step - LevelCount * distance, std::ref(handle_item));
   }
 }
 

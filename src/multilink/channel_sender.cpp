@@ -104,9 +104,9 @@ bool ChannelSender::can_continue_burst(const Burst& burst) const {
   return next_send_time_ < burst.end_time && log_.get_in_flight_bytes() < burst.window;
 }
 
-TimePoint ChannelSender::set_waiting(bool is_waiting, TimePoint now) {
-  is_waiting_ = is_waiting;
-  if (is_waiting) waiting_time_ = now;
+TimePoint ChannelSender::set_waiting(bool is_waiting, TimePoint now, Duration added_batch_delay) {
+  if (!std::exchange(is_waiting_, is_waiting) && is_waiting) waiting_start_time_ = now;
+  if (is_waiting && now - waiting_start_time_ >= added_batch_delay) waiting_time_ = now;
   return is_waiting && has_window(now) ? std::max(next_send_time_, now + 1us) : no_deadline;
 }
 

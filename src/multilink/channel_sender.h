@@ -45,8 +45,9 @@ class ChannelSender {
   // For a datagram that does not wait for the pacing.
   Burst start_control_burst(TimePoint now);
   [[nodiscard]] bool can_continue_burst(const Burst& burst) const;
-  // Records whether data waits for this channel. Returns when it may be sent, unless that takes a receipt.
-  TimePoint set_waiting(bool is_waiting, TimePoint now);
+  // Records whether data waits for this channel. Returns when it may be sent, unless that takes a receipt. A batch that
+  // has grown for `added_batch_delay` may take as long to leave, and does not show that the channel is full.
+  TimePoint set_waiting(bool is_waiting, TimePoint now, Duration added_batch_delay = {});
   // Returns the longest receipt mode with which the next datagram's receipt is in time for the rate controller.
   ReceiptMode select_receipt_mode(const Burst& burst);
 
@@ -158,6 +159,7 @@ class ChannelSender {
   TimePoint next_send_time_ = distant_past;
   TimePoint last_sample_time_ = distant_past;
   TimePoint last_immediate_time_ = distant_past;
+  TimePoint waiting_start_time_ = distant_past;
   TimePoint waiting_time_ = distant_past;
   TimePoint penalty_time_ = distant_past;
   Duration penalty_{};

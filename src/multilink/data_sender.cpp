@@ -180,6 +180,7 @@ TimePoint DataSender::send_data(TimePoint now) {
   const TimePoint batch_time = source_.get_batch_time();
   const bool is_due = has_work && now >= batch_time;
   if (is_due) {
+    source_.get_queue().prefetch_packets(2);
     if (send_on_light_route(now)) return source_.get_release_time();
     if (const Schedule schedule = update_schedule(now, needs_steady_delay()); !schedule.assignments.empty())
       return send_by_schedule(schedule, now);
@@ -224,11 +225,12 @@ TimePoint DataSender::send_by_schedule(const Schedule& schedule, TimePoint now) 
   }
   source_.get_queue().distribute_batch();
   TimePoint deadline = source_.get_release_time();
+  const Duration added_batch_delay = source_.get_queue().get_added_batch_delay(now);
   for (const Assignment& assignment : schedule.assignments) {
     Channel& channel = get_channel(assignment);
     const bool is_waiting = has_data(channel, get_threshold(assignment));
     if (is_waiting) channels_.wake_channel(channel.index);
-    deadline = std::min(deadline, channel.sender.set_waiting(is_waiting, now));
+    deadline = std::min(deadline, channel.sender.set_waiting(is_waiting, now, added_batch_delay));
     if (const TimePoint time = get_start_time(assignment, schedule); time > now) deadline = std::min(deadline, time);
   }
   if (is_queue_drained()) set_light_route(schedule, has_steady_delay);

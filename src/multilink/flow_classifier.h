@@ -16,8 +16,10 @@ class FlowClassifier {
 
   // With `may_guess`, a fragment whose first one is unknown gets the latest fragmented flow between its addresses.
   FlowIdentity classify_packet(ByteView packet, bool may_guess = true) {
-    const FlowIdentity identity = identify_flow(packet);
-    return identity.fragment_address_hash == 0 ? identity : classify_fragment(identity, may_guess);
+    FlowIdentity identity = identify_flow(packet);
+    if (identity.fragment_address_hash != 0) [[unlikely]]
+      identity = classify_fragment(identity, may_guess);
+    return identity;
   }
   // Call it for a packet whose flow is not needed.
   void observe_packet(ByteView packet) {

@@ -603,7 +603,11 @@ QueuedPacket FlowQueue::pop_packet(RingBuffer<QueuedPacket>& packets) {
   packets.discard_front(1);
   // Several flows take turns. Otherwise the next packet leaves too soon for its prefetch.
   if (const size_t index = backlogged_flow_count_ > 1 ? 0 : 1; index < packets.size() && !packets[index].is_preloaded)
-    prefetch_payload(packets[index].data, packets[index].size);
+    prefetch_memory(packets[index].data, packets[index].size);
+  if (packets.size() >= payload_prefetch_distance) {
+    prefetch_line(packets[payload_prefetch_distance - 1].data);
+    prefetch_line(&packets[2 * payload_prefetch_distance]);
+  }
   timed_packet_count_ -= packet.is_timed ? 1 : 0;
   bytes_ -= packet.size;
   direct_bytes_ -= packet.is_preloaded ? 0 : packet.size;

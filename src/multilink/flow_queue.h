@@ -47,6 +47,7 @@ class FlowQueue {
   // See BatchTimer.
   void set_batch_level(uint8_t level) { batch_timer_.set_level(level); }
   [[nodiscard]] uint8_t get_batch_level(TimePoint now) const { return batch_timer_.get_level(now); }
+  [[nodiscard]] Duration get_added_batch_delay(TimePoint now) const { return batch_timer_.get_added_delay(now); }
 
   // If memory is short, drops packets of the longest flow or `packet` itself.
   void enqueue(ByteView packet, TimePoint now);
@@ -89,7 +90,7 @@ class FlowQueue {
   void prefetch_flows() const;
   // Returns the end of the fields that a link without a backlog needs.
   [[nodiscard]] const void* get_batch_state_end() const { return &release_time_ + 1; }
-  // Starts to load what dequeue() needs first. `level` is 0 or 1.
+  // Starts to load what dequeue() needs first. `level` is 0 to 2, and only a backlog needs the last.
   void prefetch_packets(int level) const;
 
   void drop_older_than(TimePoint time);
@@ -99,6 +100,7 @@ class FlowQueue {
   void run_maintenance(TimePoint now);
 
   [[nodiscard]] bool empty() const { return bytes_ == 0; }
+  [[nodiscard]] bool has_backlog() const { return backlogged_flow_count_ > 0; }
   // Returns whether a flow that is not held has a packet.
   [[nodiscard]] bool has_ready_packet() const {
     return !batch_.empty() || (!empty() && backlogged_flow_count_ > held_flows_.size());
@@ -132,8 +134,10 @@ class FlowQueue {
   static constexpr uint16_t no_flow_key = 0;
   static constexpr uint16_t unmatched_fragment_key = UINT16_MAX;
   // Covers an IP datagram of 64 KiB.
-  static constexpr uint32_t max_urgent_fragment_count = 64;
+  static constexpr uint8_t max_urgent_fragment_count = 64;
   static constexpr FlowIndex first_key_count = 8;
+  // A payload's first line is loaded this many packets ahead, because its address translation misses the caches too.
+  static constexpr size_t payload_prefetch_distance = 6;
 
   // A packet that joins the batch needs only the fields before `delay_floor`.
   struct alignas(cache_line_size) Flow {
@@ -191,6 +195,7 @@ class FlowQueue {
   Flow* find_preload_flow(size_t lead_bytes);
   [[nodiscard]] size_t get_flow_lead(size_t lead_bytes) const;
   QueuedPacket pop_managed_packet(Flow& flow, const QueueLimits& limits, TimePoint now);
+  static void prefetch_first_payloads(const RingBuffer<QueuedPacket>& packets, size_t whole_count);
   QueuedPacket pop_packet(Flow& flow);
   QueuedPacket pop_packet(RingBuffer<QueuedPacket>& packets);
   void drop_expired_packet(Flow& flow);
@@ -209,6 +214,8 @@ class FlowQueue {
   // A flow may have a delay floor.
   bool has_delay_floor_ = false;
   uint8_t tunneled_call_memory_ = 0;
+  // This many further fragments of unknown flows may go first until the next maintenance.
+  uint8_t urgent_fragment_budget_ = max_urgent_fragment_count;
   // FlowProfile::get_presumed_rate() of the latest flow that has begun beside a backlog, until presumed_end_time_.
   uint32_t presumed_rate_ = 0;
   uint64_t real_time_rate_ = 0;
@@ -248,9 +255,8 @@ class FlowQueue {
   bool folds_keys_ = false;
   QueueDiscipline requested_discipline_ = QueueDiscipline::fair;
   FlowClassifier classifier_{1};
-  // This many fragments of unknown flows go first, and the second number of further ones until the next maintenance.
+  // This many fragments of unknown flows go first.
   uint32_t urgent_fragment_count_ = 0;
-  uint32_t urgent_fragment_budget_ = max_urgent_fragment_count;
 };
 
 }  // namespace stackbond

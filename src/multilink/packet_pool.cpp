@@ -27,7 +27,7 @@ void* PacketPool::allocate_block(size_t packet_size) {
   void* const block = free_list.back();
   free_list.pop_back();
   // A backlog takes its blocks in a row, and they have left the cache.
-  if (free_list.size() > 1) prefetch_payload(free_list[free_list.size() - 2], get_block_size(packet_size));
+  if (free_list.size() > 1) prefetch_memory(free_list[free_list.size() - 2], get_block_size(packet_size));
   return block;
 }
 

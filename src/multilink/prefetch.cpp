@@ -10,6 +10,10 @@ namespace {
 // About as many datagrams or packets as one receipt confirms.
 constexpr size_t confirmed_count = 16;
 constexpr size_t typical_packet_size = 1024;
+// The packets of the longest batch.
+constexpr size_t max_added_count = 48;
+// A poll starts up to one iteration after its deadline.
+constexpr Duration max_poll_delay = 3ms;
 // A link with more flows is busy enough to stay in the cache.
 constexpr size_t max_flow_count = 6;
 
@@ -35,22 +39,31 @@ void FlowQueue::prefetch_flows() const {
   batch_.prefetch_ends(0, 1);
   for (const Flow& flow : std::span(flows_).first(std::min(flows_.size(), max_flow_count))) {
     prefetch_line(&flow);
-    if (backlogged_flow_count_ > 0) prefetch_line(&flow.packets);
+    if (backlogged_flow_count_ == 0) continue;
+    prefetch_line(&flow.packets);
+    prefetch_line(&flow.manager);
   }
 }
 
 void FlowQueue::prefetch_packets(int level) const {
   if (!batch_.empty()) {
-    if (level == 0) batch_.prefetch_ends(confirmed_count, 0);
-    // pop_packet() loads the others.
-    for (size_t index = 0; level == 1 && index < std::min<size_t>(batch_.size(), 2); ++index)
-      prefetch_payload(batch_[index].data, batch_[index].size);
+    if (level == 0) batch_.prefetch_ends(max_added_count, 0);
+    if (level == 1) prefetch_first_payloads(batch_, /*whole_count=*/2);
   } else if (!empty()) {
     if (level == 0) prefetch_range(get_batch_state_end(), this + 1);
     for (const Flow& flow : std::span(flows_).first(std::min(flows_.size(), max_flow_count))) {
       if (level == 0) prefetch_object(flow);
-      if (level == 1) flow.packets.prefetch_ends(2, 0);
+      if (level == 1) flow.packets.prefetch_ends(2 * payload_prefetch_distance, 0);
+      if (level == 2) prefetch_first_payloads(flow.packets, /*whole_count=*/backlogged_flow_count_ > 1 ? 1 : 2);
     }
+  }
+}
+
+// pop_packet() loads the others.
+void FlowQueue::prefetch_first_payloads(const RingBuffer<QueuedPacket>& packets, size_t whole_count) {
+  for (size_t index = 0; index < std::min(packets.size(), payload_prefetch_distance); ++index) {
+    const QueuedPacket& packet = packets[index];
+    if (!packet.is_preloaded) prefetch_memory(packet.data, index < whole_count ? packet.size : 1);
   }
 }
 
@@ -89,8 +102,10 @@ void Connection::prefetch_for_poll(int level) const {
     for (const Channel* const channel : channels_.select_channels(channels_.get_due_mask(deadline_)))
       prefetch_sender(*channel);
   }
-  if (queued_bytes == 0) return level == 1 ? prefetch_for_link_control() : void();
-  const size_t added_count = std::min(queued_bytes / typical_packet_size + 1, confirmed_count);
+  if (queued_bytes == 0 || source.get_batch_time() > std::max(deadline_, get_last_receive_time()) + max_poll_delay)
+    return level == 1 ? prefetch_for_link_control() : void();
+  const size_t added_count = std::min(queued_bytes / typical_packet_size + 1,
+                                      source.get_queue().has_backlog() ? confirmed_count : max_added_count);
   source.get_queue().prefetch_packets(level - 1);
   if (level == 1) {
     for (const Channel* const channel : channels_.select_channels(sender_.get_candidate_channels()))

@@ -12,7 +12,7 @@ constexpr Duration ingress_check_delay = 900ms;
 // Covers the replacement of a holder and its standby, even behind a pause of this worker.
 constexpr Duration final_account_retention_time = 30s;
 constexpr size_t max_final_account_count = size_t{1} << 16;
-constexpr size_t record_prefetch_distance = 4;
+constexpr size_t record_prefetch_distance = 16;
 // One or two milliseconds of work, after which the worker reads its sockets again.
 constexpr size_t max_polled_bundle_count = 256;
 // Together these limit a worker to 16 commits of quota counts per second.
@@ -182,7 +182,7 @@ TimePoint BundleTable::poll_bundle(Slot& slot, TimePoint now) const {
 void BundleTable::poll_due_bundles(TimePoint now) {
   const size_t count = std::min(due_slots_.size(), max_polled_bundle_count);
   run_prefetch_pipeline<OwnedBundle::prefetch_level_count>(
-      count, /*distance=*/1,
+      count, /*distance=*/2,
       [this](size_t position, int level) {
         if (const auto& bundle = slots_[due_slots_[position]].bundle) bundle->prefetch_state(LinkAccess::poll, level);
       },

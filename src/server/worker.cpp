@@ -257,7 +257,7 @@ class Worker::Impl {
     boost::container::static_vector<OwnedBundle*, ForwardedBatch::max_entry_count> bundles;
     for (const ForwardedBatch::Entry& entry : entries) bundles.push_back(bundles_.find_bundle(entry.header.bundle_id));
     run_prefetch_pipeline<OwnedBundle::prefetch_level_count>(
-        entries.size(), /*distance=*/1,
+        entries.size(), /*distance=*/2,
         [&](size_t index, int level) {
           const auto& [ingress_id, header, record] = entries[index];
           if (bundles[index] != nullptr)

@@ -43,6 +43,15 @@ TEST_P(BatchLevelTest, TheHighestLevelHalvesTheBurstsUntilItEnds) {
   EXPECT_NEAR(count_bursts_of_new_flow(), count, count / 10);
 }
 
+// Each of the 56 batches exceeds a burst at the first guess of the rate. Parity would add a send to most of them.
+TEST_P(BatchLevelTest, ALongBatchDoesNotCountAsAFullChannel) {
+  set_level(max_batch_level);
+  for (int count = 0; count < 2; ++count) add_udp_flow(sender, 3, {1200});
+  const uint64_t first_count = pair->get_counters(sender).burst_count;
+  pair->run_for(1800ms);
+  EXPECT_LT(pair->get_counters(sender).burst_count - first_count, 95U);
+}
+
 TEST_P(BatchLevelTest, ACallBesideATransferKeepsItsDelay) {
   UdpFlow& call = add_call(sender);
   add_udp_flow(sender, 12);
