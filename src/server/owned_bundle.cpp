@@ -156,6 +156,7 @@ trunk::FinalAccount OwnedBundle::finish_account() {
 
 void OwnedBundle::update_counts() {
   OwnerCounts& counts = term_row_.owner;
+  counts.received_count = received_count_;
   counts.sent_count = sent_count_;
   counts.sent_bytes = get_billed_bytes();
   counts.queue_dropped_count = link_->get_queue_dropped_count();
@@ -211,7 +212,7 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
   last_checkpoint_ = {};
   term_start_time_ = now;
   last_report_.reset();
-  sent_count_ = sent_bytes_ = abandoned_bytes_ = reported_bytes_ = 0;
+  received_count_ = sent_count_ = sent_bytes_ = abandoned_bytes_ = reported_bytes_ = 0;
   const Announcement announcement{get_id(), environment_.options.server_id, term_,
                                   environment_.random.generate_array<sizeof(Announcement::salt)>()};
   const TermParameters parameters{.bundle_id = get_id(),
@@ -239,11 +240,9 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
 
 void OwnedBundle::handle_record(const trunk::DownstreamPacket& record, TimePoint now) {
   if (!link_ || record.packet.empty() || record.packet.size() > max_packet_size) return;
-  OwnerCounts& counts = term_row_.owner;
-  ++counts.received_count;
+  ++received_count_;
   environment_.overload.count_downstream_packet(get_id(), record.packet.size());
-  if (counts.regained_count < counts.returned_count) ++counts.regained_count;
-  const TimePoint enqueue_time = returned_enqueue_times_.empty() ? now : take_returned_enqueue_time();
+  const TimePoint enqueue_time = awaits_returned_packets_ ? regain_packet(now) : now;
   if (is_blocked(record.packet, /*is_upstream=*/false)) [[unlikely]]
     return link_->add_queue_drops(1);
   link_->enqueue_packet(record.packet, enqueue_time);
@@ -444,15 +443,15 @@ void OwnedBundle::prefetch_state(LinkAccess access, int level) const {
   if (level > 0) {
     if (!link_) return;
     link_->prefetch_state(access, level - 1);
-    if (level > 1) return;
-    if (access == LinkAccess::enqueue) return prefetch_object(term_row_.owner.received_count);
-    link_->prefetch_role_state();
+    if (level == 1 && access != LinkAccess::enqueue) link_->prefetch_role_state();
   } else if (access == LinkAccess::poll) {
     prefetch_range(this, &channels_[usual_channel_count]);
   } else if (access == LinkAccess::receive) {
     prefetch_range(this, &channels_);
+  } else if (access == LinkAccess::acknowledge) {
+    prefetch_range(this, &term_row_.holder.returned_count);
   } else {
-    prefetch_range(this, access == LinkAccess::acknowledge ? &term_row_.holder.returned_count : &datagram_count_);
+    prefetch_line(this);
   }
 }
 
@@ -526,7 +525,9 @@ management::OwnedBundle OwnedBundle::describe_site(TimePoint now) const {
 management::OwnedBundle OwnedBundle::describe(TimePoint now) const {
   management::OwnedBundle description = describe_site(now);
   Account account = account_;
-  if (link_) account.merge_term(generation_, term_row_);
+  TermRow row = term_row_;
+  row.owner.received_count = received_count_;
+  if (link_) account.merge_term(generation_, row);
   if (!account.is_empty()) description.set_account(make_account_record(get_id(), account).SerializeAsString());
   if (!link_) return description;
   description.set_queued_bytes(link_->get_queued_bytes());

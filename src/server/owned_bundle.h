@@ -48,7 +48,7 @@ struct Handover {
 };
 
 // The data plane of one bundle in one epoch. It connects the bundle's link to its channels' paths and to its trunk.
-class OwnedBundle final : private LinkListener {
+class alignas(cache_line_size) OwnedBundle final : private LinkListener {
  public:
   // `predecessor` is the bundle's previous epoch at this worker, or null.
   OwnedBundle(const InstallBundle& installation, const OwnedBundle* predecessor, BundleEnvironment& environment,
@@ -183,11 +183,12 @@ class OwnedBundle final : private LinkListener {
   void release_hold();
   [[nodiscard]] bool should_postpone_move(TimePoint now) const;
   TimePoint poll_handover(TimePoint now);
-  TimePoint take_returned_enqueue_time();
+  // Returns when the arriving packet was first queued.
+  TimePoint regain_packet(TimePoint now);
   [[nodiscard]] Bytes export_handover() const;
   void import_handover(ByteView encoded_handover, ByteView announcement, TimePoint now);
 
-  // In the order of use. A trunk record needs the fields before `datagram_count_`, and most other calls need those up
+  // In the order of use. A downstream packet needs only the first cache line, and most other calls need the fields up
   // to `channels_`, and only its first entries.
   BundleEnvironment& environment_;
   TrunkClient& trunk_;
@@ -200,6 +201,10 @@ class OwnedBundle final : private LinkListener {
   // These two spare the packet path a read of `site_`.
   bool is_restricted_ = false;
   bool has_speed_step_ = false;
+  // `returned_enqueue_times_` has an entry, or a packet that this term has returned may still arrive again.
+  bool awaits_returned_packets_ = false;
+  // The downstream packets that the gateway has sent in this term.
+  uint64_t received_count_ = 0;
   // What the link has announced.
   OwnerLoad load_;
   // The downstream FairShare that the link has.

@@ -51,6 +51,7 @@ void OwnedBundle::handle_record(const trunk::Hold& record, TimePoint /*now*/) {
   link_->start_flush([this](ByteView packet, TimePoint enqueue_time) {
     returned_enqueue_times_.push_back(enqueue_time);
     ++term_row_.owner.returned_count;
+    awaits_returned_packets_ = true;
     trunk_.send_record(trunk::DownstreamPacket{get_id(), get_epoch(), packet});
   });
   std::ranges::reverse(returned_enqueue_times_);
@@ -83,7 +84,11 @@ TimePoint OwnedBundle::poll_handover(TimePoint now) {
   return no_deadline;
 }
 
-TimePoint OwnedBundle::take_returned_enqueue_time() {
+TimePoint OwnedBundle::regain_packet(TimePoint now) {
+  OwnerCounts& counts = term_row_.owner;
+  if (counts.regained_count < counts.returned_count) ++counts.regained_count;
+  awaits_returned_packets_ = counts.regained_count < counts.returned_count || returned_enqueue_times_.size() > 1;
+  if (returned_enqueue_times_.empty()) return now;
   const TimePoint enqueue_time = returned_enqueue_times_.back();
   returned_enqueue_times_.pop_back();
   return enqueue_time;
