@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 #include <memory>
 #include <set>
@@ -50,7 +51,9 @@ class Directory {
   [[nodiscard]] const std::map<ServerId, Member>& get_members() const { return members_; }
   [[nodiscard]] const std::vector<ServerId>& get_active_ids() const { return active_ids_; }
   // Returns the trunk address of each shard's holder.
-  [[nodiscard]] const std::map<ShardId, SocketAddress>& get_shard_addresses() const { return shard_addresses_; }
+  [[nodiscard]] const boost::container::flat_map<ShardId, SocketAddress>& get_shard_addresses() const {
+    return shard_addresses_;
+  }
   [[nodiscard]] const ShardLocations& get_shard_locations(ShardId shard_id) const;
   [[nodiscard]] GatewayId get_standby_id(ShardId shard_id) const;
   // Only the holder's zone counts, and no forward-only server.
@@ -106,7 +109,7 @@ class Directory {
   ServerId self_id_;
   std::map<ServerId, Member> members_;
   std::vector<ServerId> active_ids_;
-  std::map<ShardId, SocketAddress> shard_addresses_;
+  boost::container::flat_map<ShardId, SocketAddress> shard_addresses_;
   std::map<ShardId, ledger::ShardRecord> shard_records_;
   std::map<GatewayId, ledger::GatewayRecord> gateway_records_;
   // Derived from the two maps above.

@@ -34,7 +34,7 @@ struct LifecycleEnvironment {
   std::function<void(BundleId, VersionedRecord, bool is_resigned)> release_record;
   // For the audit record of a completed key rotation, or of a data cap.
   std::function<ChangeStamp()> create_stamp;
-  std::set<ShardId> reachable_shards;
+  ShardSet reachable_shards;
   uint64_t last_commit_id = 0;
 
   [[nodiscard]] bool is_own_record(const ledger::BundleRecord& record) const {

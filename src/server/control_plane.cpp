@@ -203,7 +203,7 @@ class ControlPlane::Impl {
   void update_searched_shards() {
     std::set<ShardId> shard_ids;
     if (!context_.has_quorum() && !directory_.has_full_mesh()) {
-      const std::set<ShardId> working_ids = health_.list_working_shards(/*includes_late_trunks=*/true);
+      const ShardSet working_ids = health_.list_working_shards(/*includes_late_trunks=*/true);
       for (const auto& [shard_id, address] : directory_.get_shard_addresses()) {
         if (!working_ids.contains(shard_id) && !health_.get_unattached_shards().contains(shard_id))
           shard_ids.insert(shard_id);

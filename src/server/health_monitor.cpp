@@ -76,8 +76,8 @@ ThreadLoad HealthMonitor::get_worst_load(TimePoint now) const {
   return load;
 }
 
-std::set<ShardId> HealthMonitor::list_working_shards(bool includes_late_trunks) const {
-  std::set<ShardId> shard_ids = reachable_shards_;
+ShardSet HealthMonitor::list_working_shards(bool includes_late_trunks) const {
+  ShardSet shard_ids = reachable_shards_;
   for (const WorkerState& worker : workers_) {
     for (const ShardId shard_id : worker.status.unleased_shards) shard_ids.erase(shard_id);
     if (includes_late_trunks) continue;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <set>
 #include <vector>
 
 #include "base/time.h"
@@ -23,13 +22,13 @@ class HealthMonitor {
   // Returns whether every worker has made progress recently.
   [[nodiscard]] bool is_healthy(TimePoint now) const;
   // Returns the shards that no worker is attached to.
-  [[nodiscard]] const std::set<ShardId>& get_unattached_shards() const { return unattached_shards_; }
+  [[nodiscard]] const ShardSet& get_unattached_shards() const { return unattached_shards_; }
   // Returns those and the reachable ones, or none if the latter are missing.
-  [[nodiscard]] const std::set<ShardId>& get_usable_shards() const { return usable_shards_; }
+  [[nodiscard]] const ShardSet& get_usable_shards() const { return usable_shards_; }
   // Returns the shards whose holders every attached worker reaches.
-  [[nodiscard]] const std::set<ShardId>& get_reachable_shards() const { return reachable_shards_; }
+  [[nodiscard]] const ShardSet& get_reachable_shards() const { return reachable_shards_; }
   // Returns those of them for which no worker's holder lacks its lease.
-  [[nodiscard]] std::set<ShardId> list_working_shards(bool includes_late_trunks) const;
+  [[nodiscard]] ShardSet list_working_shards(bool includes_late_trunks) const;
   // Returns the number of reachable shards whose holders have their leases.
   [[nodiscard]] size_t count_leased_shards() const;
   // Returns the highest CPU or buffer utilization of any worker, from 0 to 1.
@@ -58,9 +57,9 @@ class HealthMonitor {
 
   const ServerOptions& options_;
   std::vector<WorkerState> workers_;
-  std::set<ShardId> reachable_shards_;
-  std::set<ShardId> unattached_shards_;
-  std::set<ShardId> usable_shards_;
+  ShardSet reachable_shards_;
+  ShardSet unattached_shards_;
+  ShardSet usable_shards_;
   ArrivalLoss arrival_loss_;
   LossAttribution loss_;
   // When a peer last reported an overload.

@@ -38,7 +38,7 @@ class Ownership {
       if (bundle.get_installed_epoch() == event.epoch) bundle.handle_event(event);
     });
   }
-  void set_reachable_shards(const std::set<ShardId>& shard_ids) { environment_.reachable_shards = shard_ids; }
+  void set_reachable_shards(const ShardSet& shard_ids) { environment_.reachable_shards = shard_ids; }
   void drop_all_bundles();
   // Resigns if the ledger names this server as the owner of a bundle that it does not have.
   void repair_record(BundleId bundle_id);

@@ -16,6 +16,10 @@ constexpr Duration max_count_age = std::chrono::hours(1);
 // The clock rates differ by less than 4%.
 constexpr int clock_drift_divisor = 25;
 
+bool is_sender_shard(const witness::Heartbeat& heartbeat, ShardId shard_id) {
+  return get_thread_index(shard_id, std::max(heartbeat.thread_count, 1U)) == heartbeat.thread_index;
+}
+
 }  // namespace
 
 void ShardWitness::apply_shard_records(const WatchUpdate& update, TimePoint now) {
@@ -59,6 +63,7 @@ void ShardWitness::handle_heartbeat(StreamId stream_id, SecureStream& stream, co
   if (!heartbeat.is_unusable) usable_gateway_time_ = now;
   stream.send_message(witness::Records::encode_message(grant_leases(heartbeat, now)));
   for (auto& [shard_id, shard] : shards_) {
+    if (!is_sender_shard(heartbeat, shard_id)) continue;
     std::erase_if(shard.counts_by_source, [&](const auto& entry) {
       return now - entry.second.source_time > max_count_age ||
              entry.second.holder_heartbeat_count >= removal_heartbeat_count;
@@ -120,7 +125,7 @@ witness::Answer ShardWitness::grant_leases(const witness::Heartbeat& heartbeat, 
   witness::Answer answer{heartbeat.send_time};
   const auto get_age = [now](TimePoint time) { return static_cast<uint64_t>((now - time).count()); };
   for (const auto& [shard_id, shard] : shards_) {
-    if (get_thread_index(shard_id, std::max(heartbeat.thread_count, 1U)) != heartbeat.thread_index) continue;
+    if (!is_sender_shard(heartbeat, shard_id)) continue;
     const bool is_silent = shard.grant_time <= now - timing::silence_timeout;
     if (shard.grant_time != now && !is_silent && std::ranges::count(refused_ids, shard_id) == 0) continue;
     answer.votes.push_back({shard_id, shard.tenure, get_age(shard.grant_time), get_age(shard.earlier_grant_time),

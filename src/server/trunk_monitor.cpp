@@ -27,21 +27,18 @@ void TrunkMonitor::handle_status(const HealthMonitor& health, bool is_congested)
   const TimePoint now = context_.now;
   // In an overloaded group the trunks are late by turns, and only one that is down counts.
   const bool is_peer_overloaded = now - peer_overload_time_ < peer_report_lifetime;
-  const std::set<ShardId> working_ids = health.list_working_shards(/*includes_late_trunks=*/is_peer_overloaded);
+  const ShardSet working_ids = health.list_working_shards(/*includes_late_trunks=*/is_peer_overloaded);
   // A pause of this server does not count.
   const Duration elapsed = std::min(now - std::exchange(last_status_time_, now), 2 * timing::heartbeat_interval);
   const Duration limit = max_stalled_time + context_.overload_extension;
-  const std::set<ShardId>& unattached_ids = health.get_unattached_shards();
-  for (auto entry = trunks_.begin(); entry != trunks_.end();) {
-    const bool is_used =
-        directory_.get_shard_addresses().contains(entry->first) && !unattached_ids.contains(entry->first);
-    entry = is_used ? std::next(entry) : trunks_.erase(entry);
-  }
-  std::set<ShardId> stalled_ids;
+  const ShardSet& unattached_ids = health.get_unattached_shards();
+  auto previous_trunks = std::exchange(trunks_, {});
+  trunks_.reserve(previous_trunks.size());
+  ShardSet stalled_ids;
   std::set<uint32_t> late_column_indexes;
   for (const auto& [shard_id, address] : directory_.get_shard_addresses()) {
     if (unattached_ids.contains(shard_id)) continue;
-    Trunk& trunk = trunks_[shard_id];
+    Trunk& trunk = trunks_.emplace_hint(trunks_.end(), shard_id, previous_trunks[shard_id])->second;
     const bool is_working = working_ids.contains(shard_id);
     const Duration change = is_working ? -elapsed / stalled_time_decay_divisor : elapsed;
     trunk.stalled_time = std::clamp(trunk.stalled_time + change, Duration::zero(), limit);
@@ -101,7 +98,7 @@ void TrunkMonitor::send_report(BundleId bundle_id, Epoch epoch, bool is_repeat) 
   }
 }
 
-void TrunkMonitor::send_reports(const std::set<ShardId>& stalled_ids) {
+void TrunkMonitor::send_reports(const ShardSet& stalled_ids) {
   const bool is_repeat = context_.now - std::exchange(last_report_time_, context_.now) < timing::stall_timeout;
   size_t bundle_count = 0;
   for (const auto& [bundle_id, bundle] : ownership_.get_bundles()) {

@@ -43,7 +43,7 @@ class TrunkMonitor {
   };
 
   void query_monitors(const std::set<uint32_t>& column_indexes);
-  void send_reports(const std::set<ShardId>& stalled_ids);
+  void send_reports(const ShardSet& stalled_ids);
 
   ControlContext& context_;
   const Directory& directory_;

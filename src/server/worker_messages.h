@@ -2,6 +2,7 @@
 
 // What the control thread and the workers of one server send to each other.
 
+#include <boost/container/flat_set.hpp>
 #include <map>
 #include <memory>
 #include <set>
@@ -24,6 +25,9 @@
 #include "wire/reasons.h"
 
 namespace stackbond {
+
+// The control thread copies and searches such sets for each status report and heartbeat.
+using ShardSet = boost::container::flat_set<ShardId>;
 
 inline uint16_t get_worker_index(BundleId bundle_id, uint16_t worker_count) {
   return static_cast<uint16_t>(get_steered_index(to_underlying(bundle_id), worker_count));
