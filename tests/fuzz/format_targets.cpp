@@ -54,8 +54,8 @@ void run_packet_input(ByteView input) {
   BufferedCorePort core_port;
   AddressTable<FencedBundle> table(core_port);
   table.set_routed_prefixes(std::array<std::string, 3>{"10.0.0.0/8", "2001:db8::/32", to_byte_string(input)}, bundle);
-  std::vector<FencedBundle*> destinations;
-  table.find_destinations(std::array{ByteView(packet)}, destinations);
+  STACKBOND_CHECK(*table.find_destination_entry(packet) == nullptr);
+  std::ignore = table.find_routed_destination(packet);
   std::ignore = table.has_routed_source(packet, bundle);
 }
 

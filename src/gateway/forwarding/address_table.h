@@ -86,21 +86,19 @@ class AddressTable {
     });
   }
 
-  // Replaces `bundles` with each packet's destination, or null. The cache misses overlap.
-  void find_destinations(std::span<const ByteView> packets, std::vector<Bundle*>& bundles) const {
-    bundles.resize(packets.size());
-    // No branch depends on a result.
-    std::ranges::transform(packets, bundles.begin(), [this](ByteView packet) -> Bundle* {
-      const auto destination = read_packet_address(packet, AddressField::destination);
-      if (!destination) return nullptr;
-      return destination->ipv4_address != 0 ? by_ipv4_address_.find(destination->ipv4_address)
-                                            : by_ipv6_prefix_.find(destination->ipv6_prefix);
-    });
-    for (size_t index = 0; index < packets.size(); ++index) {
-      if (bundles[index] != nullptr) continue;
-      const auto destination = read_packet_address(packets[index], AddressField::destination);
-      if (destination) bundles[index] = find_route(*destination);
-    }
+  // Returns the entry of the packet's destination, so that the loads of several entries can overlap. It is valid until
+  // the next erasure. If it is null, the destination may be in a routed prefix.
+  [[nodiscard]] Bundle* const* find_destination_entry(ByteView packet) const {
+    const auto destination = read_packet_address(packet, AddressField::destination);
+    if (!destination) return &DenseMap<Bundle>::null_entry;
+    return destination->ipv4_address != 0 ? by_ipv4_address_.find_entry(destination->ipv4_address)
+                                          : by_ipv6_prefix_.find_entry(destination->ipv6_prefix);
+  }
+
+  // Returns null unless a routed prefix has the packet's destination.
+  [[nodiscard]] Bundle* find_routed_destination(ByteView packet) const {
+    const auto destination = read_packet_address(packet, AddressField::destination);
+    return destination ? find_route(*destination) : nullptr;
   }
 
   [[nodiscard]] bool has_routed_source(ByteView packet, const Bundle& bundle) const {

@@ -13,10 +13,14 @@ template <typename Value>
 class DenseMap {
  public:
   // Returns null for an unknown key.
-  [[nodiscard]] Value* find(uint64_t key) const {
+  [[nodiscard]] Value* find(uint64_t key) const { return *find_entry(key); }
+  // Returns the address of that result without loading it. It is valid until the next erase().
+  [[nodiscard]] Value* const* find_entry(uint64_t key) const {
     const auto page = pages_.find(key / page_size);
-    return page == pages_.end() ? nullptr : (*page->second)[key % page_size];
+    return page == pages_.end() ? &null_entry : &(*page->second)[key % page_size];
   }
+
+  static constexpr Value* null_entry = nullptr;
 
   void assign(uint64_t key, Value& value) {
     std::unique_ptr<Page>& page = pages_[key / page_size];

@@ -99,16 +99,23 @@ void Forwarder::remove_trunk(StreamId stream_id) {
   trunks_.erase(entry);
 }
 
+// A prefetch that misses the TLB stalls the instructions behind it, so only those of a short loop overlap.
 void Forwarder::find_bundles(std::span<const ByteView> packets) {
-  addresses_.find_destinations(packets, packet_bundles_);
-  for (const FencedBundle* bundle : packet_bundles_) {
-    if (bundle != nullptr) prefetch_line(&bundle->id);
-  }
-  packet_flows_.resize(packets.size());
+  lookups_.resize(packets.size());
   for (size_t index = 0; index < packets.size(); ++index) {
     const FlowIdentity flow = identify_flow(packets[index]);
-    flow_history_.prefetch_flow(flow.hash);
-    packet_flows_[index] = {flow.hash, is_voice_packet(flow, packets[index].size())};
+    lookups_[index] = {.address_entry = addresses_.find_destination_entry(packets[index]),
+                       .flow_hash = flow.hash,
+                       .is_voice = is_voice_packet(flow, packets[index].size())};
+  }
+  for (const PacketLookup& lookup : lookups_) {
+    prefetch_line(lookup.address_entry);
+    flow_history_.prefetch_flow(lookup.flow_hash);
+  }
+  for (size_t index = 0; index < packets.size(); ++index) {
+    FencedBundle*& bundle = lookups_[index].bundle = *lookups_[index].address_entry;
+    if (bundle == nullptr) bundle = addresses_.find_routed_destination(packets[index]);
+    if (bundle != nullptr) prefetch_line(&bundle->id);
   }
 }
 
@@ -124,7 +131,7 @@ void Forwarder::handle_core_packets(std::span<const ByteView> packets, std::span
     const ByteView packet = packets[index];
     if (path_.handle_packet(packet, index)) continue;
     ++counters_[GatewayCounter::core_packets_received];
-    FencedBundle* const bundle = packet_bundles_[index];
+    FencedBundle* const bundle = lookups_[index].bundle;
     if (bundle == nullptr) {
       ++counters_[GatewayCounter::unknown_destination_packets];
       continue;
@@ -142,8 +149,8 @@ void Forwarder::handle_core_packets(std::span<const ByteView> packets, std::span
     } else {
       budget_.count_downstream_packets(1);
       overload_.count_downstream_packet(bundle->id, packet.size());
-      flow_history_.record_time(packet_flows_[index].hash, end_time);
-      forward_packet(shard, *bundle, packet, packet_flows_[index].is_voice);
+      flow_history_.record_time(lookups_[index].flow_hash, end_time);
+      forward_packet(shard, *bundle, packet, lookups_[index].is_voice);
     }
   }
 }
@@ -160,8 +167,8 @@ void Forwarder::report_oversized_packet(ByteView packet) {
 void Forwarder::forward_packets(std::span<const ByteView> packets) {
   find_bundles(packets);
   for (size_t index = 0; index < packets.size(); ++index) {
-    if (FencedBundle* const bundle = packet_bundles_[index]) {
-      forward_packet(get_shard(*bundle), *bundle, packets[index], packet_flows_[index].is_voice);
+    if (FencedBundle* const bundle = lookups_[index].bundle) {
+      forward_packet(get_shard(*bundle), *bundle, packets[index], lookups_[index].is_voice);
     } else {
       ++counters_[GatewayCounter::unknown_destination_packets];
     }

@@ -176,14 +176,17 @@ class Forwarder {
     friend bool operator==(const RecordAccess&, const RecordAccess&) = default;
   };
 
-  struct PacketFlow {
-    uint64_t hash = 0;
+  // Of one downstream packet.
+  struct PacketLookup {
+    FencedBundle* const* address_entry = nullptr;
+    FencedBundle* bundle = nullptr;
+    uint64_t flow_hash = 0;
     bool is_voice = false;
   };
 
   Shard& get_shard(ShardId shard_id);
   Shard& get_shard(const FencedBundle& bundle) { return *shards_by_id_[to_underlying(bundle.shard_id)]; }
-  // Fills `packet_bundles_` and `packet_flows_`.
+  // Fills `lookups_`.
   void find_bundles(std::span<const ByteView> packets);
   void report_oversized_packet(ByteView packet);
   void forward_packet(Shard& shard, FencedBundle& bundle, ByteView packet, bool is_voice);
@@ -303,8 +306,7 @@ class Forwarder {
   std::pair<uint32_t, Duration> thread_share_{0, CorePort::share_burst_duration};
   // Scratch space for prefetching.
   std::vector<RecordAccess> record_accesses_;
-  std::vector<FencedBundle*> packet_bundles_;
-  std::vector<PacketFlow> packet_flows_;
+  std::vector<PacketLookup> lookups_;
 };
 
 }  // namespace stackbond
