@@ -1,0 +1,52 @@
+# A worker's own code
+
+## Problem
+
+A worker's logic took 1,890 ns per downstream packet against a bound of 400 ([batch_level.md](batch_level.md)). The lead was its 80 cache lines per packet, and the aim a fraction of them.
+**That aim is missed.** A worker is about 15% cheaper through the steps below, and most of that is one loop and the way that state is loaded, not the layout.
+
+## Method
+
+Real processes in dilated time on a busy 32-vCPU AMD EPYC virtual machine of family 26, with link-time optimization. Two to four labs with the same seed ran at the same time on 7 CPUs, each with
+2 servers of 2 workers and a twelfth of the peak, and only `stackbond-server` differed. One `perf` recording covered them all. Figures are ns of the servers per downstream packet, of about 4,400.
+Unchanged parts differed by about 2% between such labs. Each comparison is one run. [speed_of_0_4_1.md](speed_of_0_4_1.md) has the comparison of whole versions.
+
+## Steps
+
+| Change | Own gain, ns | Evidence |
+|---|---|---|
+| The XOR of parity with vector instructions. g++ 12 compiles `std::ranges::transform()` of two ranges to a loop over bytes. | About 600 of 7,060 | The whole peak's profile, without link-time optimization. The generator's agents had paid as much. |
+| Payloads are prefetched into the L1 cache instead of L2 | 170 | The copy into the datagram fell from 279 to 109 to 123. |
+| The rest of a long batch does not count as a full channel, together with deeper prefetches of a batch and none for a batch that is not due | 85 to 140 | Parity fell from 0.0175 to 0.0081 datagrams per packet, and all sends from 0.184 to 0.170. |
+| A downstream packet touches one line of its bundle instead of four | 90 | One of them had no prefetch. |
+| The pipeline prefetches for groups of 16 records, and of 2 polls or datagrams | 90 | Groups of 4 to 32 and of 2 to 8 gave the same. The generator shares this function. |
+| A field that each packet reads moves to the queue's hot lines | 20 to 40 | From the profile |
+| Flat containers for the control thread's shards | Not measured alone | Tree nodes were a fifth of that thread's 314 ns at the peak. A slice has too few shards to show it. |
+| All but the first, in one run | 320 to 360 | |
+
+**The full channel.** At batch level 3 a batch grows for 32 ms, and a burst lasts 12. The rest then waited for the pacer, so the channel counted as full, and any flow that had been steady for 240 ms got parity on it.
+That was 30% of all datagrams, and each parity datagram is larger than its burst's others, so it needs a send of its own. A wait now counts only after the batch's added delay. At level 0 nothing changes.
+
+## Wrong guesses
+
+- I took the stall at the first load of each payload for a late prefetch. Loading its first line six packets ahead changed nothing (292 to 286), and neither did issuing the prefetches before AES-GCM instead of before the
+  copy (279 to 259, and 131 against 123 with L1). Prefetches into L2 mostly did not arrive on this CPU. On family 25 they had been 2% better than L1, which was not measured again.
+- I expected misses to cost by the line. With prefetches a cold line takes 5 to 8 ns here, so 80 lines are 500 ns. A single prefetch of a bundle stalled for 50 ns, which I attribute to its address translation: a chain of loads
+  that stays in L2 takes 5 ns per step within few pages, and 11 with a page each, although the guest has huge pages. So the host's pages seem to be small.
+
+## What stands in the way
+
+The whole peak on that machine, dilated 9 times beside other work, had 4,500 ns per packet in a worker: 2,100 in the kernel, 450 in AES-GCM, 150 in copies and 1,790 in logic, of which 310 are waits in prefetches.
+
+- Callgrind counts about 4,000 instructions per packet outside AES-GCM in the simulator, and no source line has over 1.2% of a worker's time. The rest of the layout would save about 9 lines per packet, or 55 ns (calculated).
+- The cost follows the datagrams. Counted per downstream packet:
+
+| Event | Count | Why it stays |
+|---|---|---|
+| Bursts at level 3 | 0.061 | One per 32 ms and active site, the limit that the manual states |
+| Bursts at level 0 | 0.053 | Calls, and flows that have been steady for 2 s. They are a fifth of the packets. |
+| Receipts, answers, delay samples and MTU probes in datagrams of their own | 0.039 | Receipts after 120 ms instead of 60 would save an estimated 230 ns in both directions, and delay the repair after a channel's failure by 60 ms. |
+| Datagrams from sites | 0.169 | 0.12 carry data, close to what its bytes need. |
+
+- Light sites have 1.1 sends and 0.96 arrivals per packet, and half of their servers' time is in the kernel ([send_cost.md](send_cost.md)).
+- In `bench/tcp_efficiency.py`, the product's user space is under a third of the counted time. The core's GRO and the delivery to the sites' routers take most of the rest.
