@@ -205,5 +205,24 @@ TEST_F(TrunkOverloadTest, KernelLimitsABundleWhileItsOwnerDropsMostPackets) {
   EXPECT_EQ(core_.rate_limit, CorePort::max_bundle_packet_rate);
 }
 
+// The probes behind a batch return only once the link has sent it.
+TEST_F(ForwarderTest, BacklogOfAPathFailureWaitsForTheProbeOfEachBatch) {
+  constexpr size_t packet_count = 3000;
+  claim_bundle(1);
+  run_for(100ms, [&](int) { core_.arrival_time = now_; });
+  core_.is_returning_probes = false;
+  run_for(100ms);
+  for (size_t index = 0; index < packet_count; ++index) send_upstream(1);
+  run_for(10ms);
+  ASSERT_THAT(core_.received[1], testing::IsEmpty());
+  size_t written_count = 0;
+  for (int round = 0; round < 20; ++round) {
+    run_for(10ms, [&](int index) { core_.is_returning_probes = index == 0; });
+    EXPECT_LT(core_.received[1].size() - written_count, 1000);
+    written_count = core_.received[1].size();
+  }
+  EXPECT_EQ(get_totals(1).up.delivered, packet_count);
+}
+
 }  // namespace
 }  // namespace stackbond

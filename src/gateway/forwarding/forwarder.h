@@ -298,6 +298,9 @@ class Forwarder {
   // The upstream packets that need no turn among the backlogs until the next poll.
   size_t direct_write_budget_ = budget_.get_upstream_count();
   bool has_write_backlog_ = false;
+  // After a long wait of upstream packets, each large batch waits for the probe of the previous one.
+  TimePoint pacing_end_time_ = distant_past;
+  TimePoint large_batch_time_ = distant_past;
   bool has_replay_backlog_ = false;
   TimePoint share_drop_time_ = distant_past;
   // Of the oldest packet from the core since update_fair_share().

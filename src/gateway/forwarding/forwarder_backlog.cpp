@@ -58,11 +58,19 @@ void Forwarder::apply_backlog_record(FencedBundle& bundle, bool drops_packet) {
 }
 
 void Forwarder::drain_backlogs() {
+  const bool is_paced = now_ < pacing_end_time_;
+  if (is_paced && path_.get_returned_write_time() < large_batch_time_) {
+    direct_write_budget_ = 0;
+    has_write_backlog_ = false;
+    return;
+  }
   const size_t budget = direct_write_budget_ = budget_.get_upstream_count();
   const size_t turn_size = std::clamp(budget / (backlogs_.get_backlog_count() + 1), min_turn_size, max_turn_size);
   size_t record_count = 0;
   size_t blocked_count = 0;
-  const auto get_max_count = [&] { return budget * (backlogs_.has_call_backlog() ? call_budget_multiple : 1); };
+  const auto get_max_count = [&] {
+    return budget * (backlogs_.has_call_backlog() && !is_paced ? call_budget_multiple : 1);
+  };
   while (record_count < get_max_count() &&
          blocked_count < BacklogRotation::cycle_turn_count * backlogs_.get_backlog_count()) {
     RecordBacklog& backlog = backlogs_.start_turn();
@@ -81,6 +89,7 @@ void Forwarder::drain_backlogs() {
       apply_backlog_record(bundle, /*drops_packet=*/false);
     if (backlog.empty()) bundle.backlog.reset();
   }
+  if (is_paced && record_count >= budget / 2) large_batch_time_ = now_;
   has_write_backlog_ = record_count >= budget && backlogs_.get_backlog_count() > 0;
   backlogs_.trim_memory();
 }

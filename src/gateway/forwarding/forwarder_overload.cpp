@@ -9,6 +9,8 @@ namespace {
 constexpr size_t messages_per_replay_turn = 32;
 // Most of them only move to a RecordBacklog, which takes about a millisecond in all.
 constexpr size_t max_replay_turn_count = 128;
+// Linux's default queue has 1,000 packets. Written at once, a larger backlog would overflow it.
+constexpr size_t min_paced_message_count = 256;
 // A bundle may exceed its share by this many late packets.
 constexpr int late_burst_packet_count = 4;
 // A takeover or a handover is followed by a backlog, which ends by itself.
@@ -38,6 +40,11 @@ void Forwarder::replay_deferred_messages() {
       if (can_replay_message(shard) && (oldest == nullptr || get_time(shard) < get_time(*oldest))) oldest = &shard;
     }
     if (oldest == nullptr) break;
+    if (oldest->deferred_messages.size() >= min_paced_message_count &&
+        now_ < path_.get_local_return_time() + timing::resume_limit) {
+      pacing_end_time_ = now_ + timing::resume_limit;
+      direct_write_budget_ = 0;
+    }
     replayed_shard_ = oldest;
     for (size_t count = 0; count < messages_per_replay_turn && can_replay_message(*oldest); ++count) {
       const DeferredMessage deferred = std::move(oldest->deferred_messages.front());

@@ -22,6 +22,9 @@ std::vector<RouterPath> make_router_paths(const CorePort& core_port) {
 
 constexpr bool is_failure(PathState state) { return state == PathState::down || state == PathState::unrouted; }
 
+// One batch of upstream packets per round trip is then at least 250,000 packets per second.
+constexpr Duration max_local_round_trip_time = 2ms;
+
 // Requires that the router has a BGP session, so that it sends packets here.
 bool is_lossy_router(const RouterPath& ipv4, const RouterPath& ipv6) {
   if (ipv4.has_silent_flows() || ipv4.has_outlasted_bfd()) return true;
@@ -87,8 +90,11 @@ bool PathMonitor::handle_packet(ByteView packet, size_t packet_index) {
 void PathMonitor::measure_round_trip(const ProbeLabel& label, size_t packet_index) {
   const uint64_t age = label.get_age(rounds_.get_round());
   if (!(label.is_primary || label.kind == ProbeKind::link) || age > ProbeRounds::max_age) return;
-  if (const std::optional<TimePoint> time = core_port_.find_arrival_time(packet_index))
-    max_round_trip_times_[0] = std::max(max_round_trip_times_[0], *time - rounds_.get_send_time(age));
+  const std::optional<TimePoint> time = core_port_.find_arrival_time(packet_index);
+  if (!time) return;
+  const Duration round_trip_time = *time - rounds_.get_send_time(age);
+  max_round_trip_times_[0] = std::max(max_round_trip_times_[0], round_trip_time);
+  if (round_trip_time < max_local_round_trip_time) local_return_time_ = *time;
 }
 
 void PathMonitor::handle_forwarded_probe(const ForeignProbe& probe) {
@@ -102,6 +108,7 @@ void PathMonitor::record_return(ShardId shard_id, const ProbeLabel& label, bool 
   RouterPath& path = paths_[get_path_number(label)];
   if (path.has_lost_uplink()) return;
   if (label.kind == ProbeKind::confirmation) {
+    returned_write_time_ = std::max(returned_write_time_, upstream_.find_send_time(label));
     if (unchecked_returns_.size() < max_unchecked_return_count)
       unchecked_returns_.emplace_back(label, core_port_.request_drop_check());
     return apply_checked_returns();

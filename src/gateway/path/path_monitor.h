@@ -37,6 +37,10 @@ class PathMonitor {
   [[nodiscard]] Duration get_round_trip_time() const { return upstream_.get_round_trip_time(); }
   // Returns the highest one of the last second or two, which bounds the delay from a router to this host.
   [[nodiscard]] Duration get_max_round_trip_time() const { return std::ranges::max(max_round_trip_times_); }
+  // Returns when a probe last returned as quickly as from a local router over idle links.
+  [[nodiscard]] TimePoint get_local_return_time() const { return local_return_time_; }
+  // The upstream packets that were written up to this time have left the link's queue, even if they have no verdict.
+  [[nodiscard]] TimePoint get_returned_write_time() const { return returned_write_time_; }
   // Tests whether the router in use has a route for each of `prefixes`. They are those of one bundle, or with 0 all
   // of the shard, whose upstream packets should then wait.
   void probe_sources(ShardId shard_id, std::span<const IpPrefix> prefixes, BundleId bundle_id = {});
@@ -105,6 +109,8 @@ class PathMonitor {
   std::map<std::pair<ShardId, BundleId>, PrefixProbes> prefix_probes_;
   uint64_t next_prefix_sequence_ = 0;
   std::vector<ForeignProbe> foreign_probes_;
+  TimePoint local_return_time_ = distant_past;
+  TimePoint returned_write_time_ = distant_past;
   TimePoint sweep_end_time_ = distant_past;
   TimePoint next_round_time_ = distant_past;
   // The latest round of which a probe has returned.

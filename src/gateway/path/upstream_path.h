@@ -25,6 +25,9 @@ class UpstreamPath {
   [[nodiscard]] WriteVerdict get_verdict(uint64_t number) const {
     return confirmers_[number % 2].get_verdict(number / 2);
   }
+  [[nodiscard]] TimePoint find_send_time(const ProbeLabel& label) const {
+    return confirmers_[label.is_ipv4].find_send_time(label);
+  }
   // Returns whether packets should be written, and with which WriteOptions::path_index.
   [[nodiscard]] bool is_usable() const {
     return confirmers_[true].is_returning() && !is_leaving_router_ && !get_path(/*is_ipv4=*/true).has_lost_uplink();

@@ -34,6 +34,11 @@ class WriteConfirmer {
   // Call it when the writes change their path.
   void discard_probes();
 
+  // Returns distant_past for a forgotten probe.
+  [[nodiscard]] TimePoint find_send_time(const ProbeLabel& label) const {
+    const uint64_t age = label.get_age(get_next_number() - 1);
+    return age < probes_.size() ? probes_[probes_.size() - 1 - age].send_time : distant_past;
+  }
   [[nodiscard]] WriteVerdict get_verdict(uint64_t number) const;
   [[nodiscard]] bool is_returning() const { return silent_round_count_ < suspicion_round_count; }
   // Until then a slow core costs only time.

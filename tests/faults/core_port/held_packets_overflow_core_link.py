@@ -11,7 +11,7 @@ import sys
 import time
 
 from fixture.routed_group import Traffic, open_stream_pair
-from fixture.runner import IS_CONTROL, format_result, run_test, select_limit
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.small_group import SmallDeployment
 from fixture.system import log_message, run_command
 from fixture.gateway_checks import read_bundles, sum_counter_increases, summarize_streams
@@ -64,8 +64,7 @@ def check_promise() -> tuple[bool, str]:
     log_message(streams[0].format_summary())
     log_message(" ".join(run_command("tc -s qdisc show dev eth0", "core-1").splitlines()[:2]))
     result = f"{summary}, with the counters {counters}"
-    limit = select_limit(promised=0, known_issue=3000)
-    return summary["missing"] <= limit, format_result(f"at most {limit} missing upstream packets", result)
+    return summary["missing"] == 0, format_result("0 missing upstream packets", result)
 
 
 run_test(check_promise)
