@@ -32,6 +32,8 @@ constexpr int congestion_factor = 8;
 constexpr Duration tolerated_round_trip_time = heartbeat_interval / 2;
 // The extension loses this fraction per heartbeat, which halves it in about a second.
 constexpr int extension_decay_divisor = 30;
+// A member whose latest answered request precedes an eviction by this much had missed a heartbeat before it.
+constexpr Duration min_silence_before_eviction = 2 * heartbeat_interval;
 
 std::vector<ServerId> sort_ring(std::vector<ServerId> ids) {
   std::ranges::sort(ids, {}, [](ServerId server_id) { return mix_bits(to_underlying(server_id)); });
@@ -52,6 +54,10 @@ Incarnation get_answered_incarnation(const Member& member) {
 
 void FailureDetector::handle_directory_change() {
   const std::vector<ServerId> ring = sort_ring(directory_.get_active_ids());
+  if (ring.size() < std::exchange(ring_size_, ring.size()) && context_.now - eviction_time_ >= timing::resume_limit) {
+    eviction_time_ = context_.now;
+    eviction_extension_ = context_.overload_extension;
+  }
   sample_ids_ = take_sample(ring);
   std::vector<ServerId> server_ids;
   for (const auto& [server_id, member] : directory_.get_members()) {
@@ -71,9 +77,11 @@ void FailureDetector::handle_directory_change() {
     Target& target = targets_[target_id] = std::move(previous_targets[target_id]);
     if (target.incarnation != incarnation) {
       const SurveyedMember* surveyed = find_surveyed_member(target_id);
-      target = {.incarnation = incarnation,
-                .last_answered_time =
-                    surveyed != nullptr ? std::max(surveyed->start_time, surveyed->answered_time) : context_.now};
+      target = {.incarnation = incarnation, .last_answered_time = context_.now};
+      if (surveyed != nullptr) {
+        target.last_answered_time = std::max(surveyed->start_time - heartbeat_interval, surveyed->answered_time);
+        target.has_ignored_survey = surveyed->answered_time == distant_past;
+      }
     }
     target.other_monitors.clear();
     for (size_t offset = 1; offset <= count; ++offset) {
@@ -101,6 +109,7 @@ void FailureDetector::handle_heartbeat_response(ServerId sender, const control::
   std::optional<Duration>& lowest = entry->second.round_trip;
   lowest = std::min(round_trip, lowest.value_or(round_trip) + max_round_trip_rise);
   entry->second.last_answered_time = std::max(entry->second.last_answered_time, send_time);
+  entry->second.has_ignored_survey = false;
 }
 
 void FailureDetector::handle_liveness_report(ServerId sender, const control::LivenessReport& report) {
@@ -155,7 +164,7 @@ void FailureDetector::survey_members() {
   const Member* self = directory_.find_member(context_.self_id);
   const bool is_evicted = self != nullptr && !self->is_active() && !self->record.has_left();
   const bool has_late_target = std::ranges::any_of(targets_, [this](const auto& entry) {
-    return context_.now - entry.second.last_answered_time >= survey_delay + context_.overload_extension;
+    return entry.second.has_ignored_survey || compute_silence(entry.second, context_.now) >= survey_delay;
   });
   if (!is_evicted && !has_late_target) return surveyed_members_.clear();
   std::map<ServerId, SurveyedMember> members;
@@ -184,7 +193,7 @@ bool FailureDetector::is_reached(ServerId server_id) const {
   const SurveyedMember* member = find_surveyed_member(server_id);
   return server_id == context_.self_id ||
          (member != nullptr &&
-          member->answered_time > last_heartbeat_time_ - survey_delay - context_.overload_extension);
+          member->answered_time > last_heartbeat_time_ - survey_delay - get_extension(member->answered_time));
 }
 
 size_t FailureDetector::count_reached_members() const {
@@ -242,8 +251,21 @@ void FailureDetector::observe_delay(Duration delay) {
                                            context_.overload_extension, timing::max_overload_extension);
 }
 
+// The orphans of an eviction slow the heartbeats. That load explains no silence that began before it, and would
+// otherwise postpone the eviction of the servers that have failed at the same time.
+Duration FailureDetector::get_extension(TimePoint silence_start_time) const {
+  const bool precedes_eviction = silence_start_time <= eviction_time_ - min_silence_before_eviction;
+  return precedes_eviction ? std::min(eviction_extension_, context_.overload_extension) : context_.overload_extension;
+}
+
+Duration FailureDetector::compute_silence(const Target& target, TimePoint now) const {
+  // A member that has ignored a whole survey has probably failed with the target that caused it.
+  const TimePoint start_time = target.last_answered_time - (target.has_ignored_survey ? survey_delay : 0ms);
+  return now - target.last_answered_time - get_extension(start_time);
+}
+
 bool FailureDetector::is_silent(const Target& target) const {
-  return last_heartbeat_time_ - target.last_answered_time >= silence_timeout + context_.overload_extension;
+  return compute_silence(target, last_heartbeat_time_) >= silence_timeout;
 }
 
 void FailureDetector::send_liveness_report(ServerId destination, ServerId target_id, const Target& target) {
@@ -256,7 +278,7 @@ void FailureDetector::send_liveness_report(ServerId destination, ServerId target
 void FailureDetector::evict_if_agreed(ServerId target_id, Target& target) {
   // Without a quorum the transaction would wait, and could evict a member that has long recovered.
   if (target.is_evicting || !membership_.is_member() || !context_.has_quorum()) return;
-  const Duration silence = last_heartbeat_time_ - target.last_answered_time - context_.overload_extension;
+  const Duration silence = compute_silence(target, last_heartbeat_time_);
   const bool is_uncontradicted =
       silence >= lone_eviction_timeout && context_.now - target.last_alive_report_time >= alive_report_lifetime;
   if (silence < get_side_timeout() || (!has_monitor_majority(target) && !is_uncontradicted) ||

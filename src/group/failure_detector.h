@@ -50,6 +50,8 @@ class FailureDetector {
     TimePoint last_answered_time;
     std::map<ServerId, TimePoint> silence_report_times;
     TimePoint last_alive_report_time = distant_past;
+    // It became a target during a survey, and has answered no request since that began.
+    bool has_ignored_survey = false;
     bool is_evicting = false;
     // The lowest recent one. It rises slowly, so that it follows a longer route.
     std::optional<Duration> round_trip;
@@ -71,6 +73,10 @@ class FailureDetector {
   [[nodiscard]] Duration get_side_timeout() const;
   [[nodiscard]] bool has_monitor_majority(const Target& target) const;
   void observe_delay(Duration delay);
+  // Returns how much of a silence overload excuses.
+  [[nodiscard]] Duration get_extension(TimePoint silence_start_time) const;
+  // Returns the part that it does not excuse.
+  [[nodiscard]] Duration compute_silence(const Target& target, TimePoint now) const;
   [[nodiscard]] bool is_silent(const Target& target) const;
   void send_liveness_report(ServerId destination, ServerId target_id, const Target& target);
   void evict_if_agreed(ServerId target_id, Target& target);
@@ -88,6 +94,10 @@ class FailureDetector {
   TimePoint next_heartbeat_time_ = distant_past;
   // When this monitor last sent heartbeats, which is when it last judged its targets.
   TimePoint last_heartbeat_time_ = distant_past;
+  size_t ring_size_ = 0;
+  // When the directory showed the first of the latest series of evictions, and the overload_extension at that time.
+  TimePoint eviction_time_ = distant_past;
+  Duration eviction_extension_{};
 };
 
 }  // namespace stackbond
