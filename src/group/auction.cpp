@@ -4,6 +4,10 @@ namespace stackbond {
 namespace {
 
 constexpr Duration award_timeout = timing::heartbeat_interval;
+// All coordinators award a failure's orphans at the same time, so a winner gets about as many awards as one of them has
+// auctions. It may read them all before it answers the first, and an award to another winner would cost a commit.
+constexpr size_t auctions_per_award_timeout = 200;
+constexpr size_t max_award_timeout_count = 6;
 // Each retry has new bids.
 constexpr Duration auction_retry_delay = BidBook::bid_lifetime;
 // A drained server wins only after this many attempts have found no other winner.
@@ -96,7 +100,9 @@ void Auction::await_winner(AuctionState state) {
 TimePoint Auction::find_winner_deadline() const {
   if (state_ == AuctionState::accepted)
     return environment_.commit_progress[winner_id_].get_wait_start(request_time_) + timing::commit_timeout;
-  return environment_.answer_progress[winner_id_].get_wait_start(request_time_) + award_timeout +
+  const auto timeout_count =
+      static_cast<int>(std::min(1 + environment_.auction_count / auctions_per_award_timeout, max_award_timeout_count));
+  return environment_.answer_progress[winner_id_].get_wait_start(request_time_) + timeout_count * award_timeout +
          environment_.context.group_round_trip;
 }
 

@@ -15,6 +15,8 @@ struct AuctionEnvironment {
   // Of each winner's answers to awards, and of its commits.
   std::map<ServerId, QueueProgress> answer_progress;
   std::map<ServerId, QueueProgress> commit_progress;
+  // The auctioneer's open auctions.
+  size_t auction_count = 0;
 };
 
 //   delayed   It waits for a retry, or for another auctioneer.

@@ -7,6 +7,8 @@ namespace {
 
 // The second-ranked coordinator auctions an orphan when the first-ranked one has placed none for this long.
 constexpr Duration second_rank_delay = 8 * timing::heartbeat_interval;
+// With this many auctions the ledger has a backlog, in which the commits of any one coordinator may be last.
+constexpr size_t min_backlog_auction_count = 256;
 // A stall that has ended is no longer reported.
 constexpr Duration stall_report_lifetime = 2 * timing::stall_report_interval;
 // In one window of the MoveLimiter, the whole group moves the bundles of at most this many full servers.
@@ -59,7 +61,7 @@ void Coordinator::handle_record_change(BundleId bundle_id, const VersionedRecord
     auction.handle_commit(ServerId(record.owner_id()));
     const ServerId first_id = cache_.get_coordinators(bundle_id)[0];
     if (auction.get_state() == AuctionState::delayed && first_id != context_.self_id)
-      placement_times_[first_id] = context_.now;
+      placement_times_[first_id] = last_orphan_time_ = context_.now;
     forward_waiting_requests(found->second, ServerId(record.owner_id()));
     finish_auction(bundle_id);
   } else if (directory_.is_orphan(record)) {
@@ -69,6 +71,7 @@ void Coordinator::handle_record_change(BundleId bundle_id, const VersionedRecord
       entry.auction.end_delay();
     } else if (is_new) {
       entry.auction.delay_bidding(second_rank_delay);
+      last_orphan_time_ = context_.now;
     }
     schedule_auction(bundle_id, entry);
   }
@@ -98,6 +101,7 @@ void Coordinator::handle_award_response(ServerId sender, const control::AwardRes
 }
 
 TimePoint Coordinator::poll() {
+  environment_.auction_count = entries_.size();
   while (const auto timer = timers_.pop_expired(context_.now)) {
     const auto found = entries_.find(timer->second);
     if (found == entries_.end() || found->second.auction.get_deadline() != timer->first) continue;
@@ -114,6 +118,7 @@ TimePoint Coordinator::poll() {
 }
 
 Duration Coordinator::get_remaining_deferral(BundleId bundle_id) const {
+  if (entries_.size() >= min_backlog_auction_count) return last_orphan_time_ + second_rank_delay - context_.now;
   const auto entry = placement_times_.find(cache_.get_coordinators(bundle_id)[0]);
   return entry == placement_times_.end() ? 0s : entry->second + second_rank_delay - context_.now;
 }

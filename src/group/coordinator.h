@@ -87,6 +87,8 @@ class Coordinator {
   TimerQueue<BundleId> timers_;
   // By other first-ranked coordinator: when an orphan that was left to it last got an owner.
   std::map<ServerId, TimePoint> placement_times_;
+  // When an orphan was last left to any of them, or got an owner.
+  TimePoint last_orphan_time_ = distant_past;
 };
 
 }  // namespace stackbond

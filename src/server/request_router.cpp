@@ -11,6 +11,13 @@ constexpr uint32_t max_hop_count = 4;
 constexpr Duration acknowledgement_timeout = timing::heartbeat_interval;
 // An acknowledgement waits this long for another message to the same server, whose datagram it then shares.
 constexpr Duration max_acknowledgement_delay = acknowledgement_timeout / 5;
+// Only a thread that is behind reads this many between two polls. Its orphans search until it has served their claims,
+// which would wait behind the requests, and so would its heartbeats.
+constexpr size_t max_search_requests_per_poll = 512;
+
+bool is_search_request(const SiteRequest& request) {
+  return request.header.type == DatagramType::data || request.is_stall_report();
+}
 
 }  // namespace
 
@@ -28,10 +35,13 @@ std::optional<SiteRequest> parse_site_request(control::SiteRequest message) {
 void RequestRouter::handle_peer_request(ServerId sender, const control::SiteRequest& message) {
   if (!message.skips_acknowledgement())
     acknowledgement_deadlines_.try_emplace(sender, context_.now + max_acknowledgement_delay);
-  if (const auto request = parse_site_request(message)) {
-    route_request(*request);
-  } else {
+  const auto request = parse_site_request(message);
+  if (!request) {
     ++context_.drops[DropReason::malformed];
+  } else if (is_search_request(*request) && ++search_request_count_ > max_search_requests_per_poll) {
+    ++context_.drops[DropReason::overload];
+  } else {
+    route_request(*request);
   }
 }
 

@@ -32,6 +32,7 @@ class RequestRouter {
   // Tells the site why its bundle gets no owner, if `request` is of a type that has a refusal.
   void refuse_request(const SiteRequest& request, RefusalReason reason);
   TimePoint poll() {
+    search_request_count_ = 0;
     const TimePoint deadline = reroute_requests();
     return std::min(deadline, send_acknowledgements());
   }
@@ -57,6 +58,8 @@ class RequestRouter {
   Ownership& ownership_;
   Coordinator& coordinator_;
   NetworkCongestion congestion_;
+  // From peers, since the latest poll().
+  size_t search_request_count_ = 0;
   std::map<ServerId, TimePoint> unacknowledged_since_;
   // The oldest request that each coordinator has not acknowledged. The site's repeat may enter elsewhere.
   std::map<ServerId, SiteRequest> unacknowledged_requests_;

@@ -1,6 +1,7 @@
 // Server 1 is a coordinator that owns nothing. Server 2 has the most headroom, then server 3, then server 4, at which
 // the site's requests enter.
 
+#include <absl/strings/str_join.h>
 #include <gtest/gtest.h>
 
 #include "tests/ownership/transcript.h"
@@ -100,6 +101,33 @@ TEST(OrphanAuction, FirstCoordinatorStartsAtTheEviction) {
 
 TEST(OrphanAuction, SecondCoordinatorWaitsForTheFirst) {
   expect_transcript("coordinators=3,1", {{"record epoch=1 owner=2"}, {"evict id=2"}, {"wait ms=410", "+400 award->3"}});
+}
+
+TEST(OrphanAuction, InABacklogTheSecondCoordinatorWaitsWhileAnyOtherPlacesOrphans) {
+  expect_transcript("coordinators=3,1", {{"record epoch=1 owner=2"},
+                                         {"others coordinators=4,1 count=300 owner=2"},
+                                         {"evict id=2"},
+                                         {"data", "request->3"},
+                                         {"wait ms=300"},
+                                         {"others coordinators=4,1 count=1 owner=4"},
+                                         {"wait ms=410", "+400 award->3"}});
+}
+
+TEST(OrphanAuction, WinnerOfABurstHasLongerToAnswer) {
+  expect_transcript("coordinators=1,3", {{"record epoch=1 owner=2"},
+                                         {"others coordinators=3,1 count=400 owner=2"},
+                                         {"evict id=2", "award->3"},
+                                         {"wait ms=160", "+150 award->4"}});
+}
+
+TEST(OrphanAuction, ThreadThatIsBehindDropsSearchesAndKeepsJoins) {
+  const auto list_requests = [](size_t count) {
+    return absl::StrJoin(std::vector<std::string>(count, "request->2"), ", ");
+  };
+  expect_transcript("", {{"record epoch=1 owner=2"},
+                         {"data count=600", list_requests(512)},
+                         {"data", "request->2"},
+                         {"join count=600", list_requests(600)}});
 }
 
 TEST(OrphanAuction, RepeatsIfTheWinnerIsEvictedOrDoesNotCommit) {

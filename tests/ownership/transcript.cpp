@@ -87,7 +87,7 @@ class Transcript {
     store_.memory.write_key(make_shard_key(only_gateway_id), shard.SerializeAsString());
     for (uint32_t id = 2; id <= configuration.get_number("servers", 4); ++id) add_peer(id);
     run_for(2s);
-    select_bundle(configuration.get_text("coordinators", "1,2"));
+    bundle_id_ = select_bundles(configuration.get_text("coordinators", "1,2"), 1).front();
     site_.emplace(bundle_id_, options_.identity.public_key, random_);
     write_record(Arguments(""));
     run_for({});
@@ -100,6 +100,7 @@ class Transcript {
                                                               {"evict", &Transcript::evict},
                                                               {"drain", &Transcript::drain},
                                                               {"record", &Transcript::write_record},
+                                                              {"others", &Transcript::write_other_records},
                                                               {"commit", &Transcript::apply_commits},
                                                               {"quorum", &Transcript::set_quorum},
                                                               {"worker", &Transcript::control_worker},
@@ -177,6 +178,16 @@ class Transcript {
     store_.memory.write_key(make_bundle_key(bundle_id_), record.SerializeAsString());
   }
 
+  // others coordinators=A,B count=N owner=N: writes the records of further bundles, whose awards are no outputs.
+  void write_other_records(const Arguments& arguments) {
+    ledger::BundleRecord record;
+    record.set_gateway_id(to_underlying(only_gateway_id));
+    record.set_owner_id(arguments.get_number("owner"));
+    record.set_owner_incarnation(get_incarnation(record.owner_id()));
+    for (const BundleId id : select_bundles(arguments.values.at("coordinators"), arguments.get_number("count")))
+      store_.memory.write_key(make_bundle_key(id), record.SerializeAsString());
+  }
+
   // commit
   void apply_commits(const Arguments& /*arguments*/) {
     for (auto& [transaction, handle_result] : std::exchange(store_.held_commits, {}))
@@ -202,7 +213,7 @@ class Transcript {
     status_.load.is_overloaded = status_.load.busy_share >= ThreadLoadMeter::min_overload_busy_share;
   }
 
-  // Each of these four takes [ingress=N], by default 4, and [overdue].
+  // Each of these four takes [ingress=N], by default 4, [overdue], and [count=N] for copies without a poll between.
   // join [agent=N] [resume]
   void send_join(const Arguments& arguments) {
     const SessionId previous_id = arguments.has("resume") ? site_->get_session(0).id : SessionId{};
@@ -288,8 +299,8 @@ class Transcript {
     return record.incarnation();
   }
 
-  // Selects the first bundle whose ranked coordinators start with `prefix`.
-  void select_bundle(const std::string& prefix) {
+  // Returns the first `count` bundles after the tested one whose ranked coordinators start with `prefix`.
+  std::vector<BundleId> select_bundles(const std::string& prefix, size_t count) {
     MemoryStore members;
     members.write_key(make_member_key(tested_id), store_.memory.read_key(make_member_key(tested_id)).value);
     for (const auto& [id, peer] : peers_)
@@ -300,11 +311,13 @@ class Transcript {
     context.run_store_callbacks();
     PartitionCache cache(context, directory, {});
     cache.handle_directory_change();
-    for (uint32_t id = 1; bundle_id_ == BundleId{}; ++id) {
+    std::vector<BundleId> bundle_ids;
+    for (uint32_t id = to_underlying(bundle_id_) + 1; bundle_ids.size() < count; ++id) {
       const auto [first_id, second_id] = cache.get_coordinators(BundleId{id});
       if (fmt::format("{},{},", to_underlying(first_id), to_underlying(second_id)).starts_with(prefix + ","))
-        bundle_id_ = BundleId{id};
+        bundle_ids.push_back(BundleId{id});
     }
+    return bundle_ids;
   }
 
   static control::SiteRequest make_request(const Arguments& arguments, const Bytes& datagram) {
@@ -320,7 +333,8 @@ class Transcript {
   void send_request(const Arguments& arguments, const Bytes& datagram) {
     control::Message message;
     *message.mutable_site_request() = make_request(arguments, datagram);
-    deliver_message(message.site_request().ingress_id(), message);
+    for (uint32_t count = arguments.get_number("count", 1); count > 0; --count)
+      deliver_message(message.site_request().ingress_id(), message);
   }
 
   void deliver_message(uint32_t sender_id, const control::Message& message) {
@@ -389,6 +403,7 @@ class Transcript {
   std::string describe_message(const control::Message& message) {
     if (message.has_award()) {
       const control::Award& award = message.award();
+      if (BundleId{award.bundle_id()} != bundle_id_) return "";
       return award.is_stall() ? "stall_award" : award.handover().empty() ? "award" : "planned_award";
     }
     if (message.has_award_response()) return message.award_response().is_accepted() ? "accept" : "decline";
