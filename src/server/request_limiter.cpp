@@ -28,7 +28,7 @@ RequestLimiter::RequestLimiter(const ServerOptions& options)
       new_join_budget_(make_budget(max_new_join_rate, 250ms, options.worker_count)),
       handshake_budget_(make_budget(max_handshake_datagram_rate, 200ms, options.worker_count)),
       challenge_budget_(make_budget(max_challenge_rate, 20ms, options.worker_count)),
-      new_stale_data_budget_(make_budget(max_new_stale_data_rate, 1s, options.worker_count)),
+      new_stale_data_budget_(make_budget(max_new_stale_data_rate, new_stale_data_burst_duration, options.worker_count)),
       stale_data_budget_(make_budget(max_stale_data_rate, 200ms, options.worker_count)),
       version_refusal_budget_(make_budget(max_version_refusal_rate, 200ms, options.worker_count)),
       pong_budget_(make_budget(max_pong_rate, 200ms, options.worker_count)),
@@ -64,8 +64,9 @@ Cookie RequestLimiter::make_cookie(const IpAddress& source, TimePoint now) const
 
 bool RequestLimiter::try_admit_stale_data(const SocketAddress& source, const ChannelHeader& header, TimePoint now) {
   const uint64_t term = uint64_t{to_underlying(header.bundle_id)} << 32 | to_underlying(header.epoch);
-  return new_stale_data_budget_.try_acquire_token(now) ||
-         (record_sighting(source, term) && stale_data_budget_.try_acquire_token(now));
+  // A search sends about one probe from each port, so the repeats of others must leave it the budget for new sources.
+  return (record_sighting(source, term) && stale_data_budget_.try_acquire_token(now)) ||
+         new_stale_data_budget_.try_acquire_token(now);
 }
 
 bool RequestLimiter::has_valid_cookie(const IpAddress& source, const ChannelHeader& header, TimePoint now) const {

@@ -22,6 +22,8 @@ class RequestLimiter {
   static constexpr int max_rate_per_source = 100;
   static constexpr int max_challenge_rate = 30'000;
   static constexpr int max_new_stale_data_rate = 2000;
+  // The burst covers the channels of a zone's orphans and their next ports.
+  static constexpr std::chrono::seconds new_stale_data_burst_duration{8};
   static constexpr int max_stale_data_rate = 20'000;
   static constexpr int max_version_refusal_rate = 1000;
   static constexpr int max_pong_rate = 30'000;

@@ -125,10 +125,23 @@ TEST_F(RequestLimiterTest, StaleDataAboveItsLimitNeedsARepeatFromTheSameSource) 
   const auto try_admit = [&](uint32_t epoch, uint16_t port) {
     return limiter_.try_admit_stale_data({source_, port}, {.epoch = Epoch{epoch}}, now_);
   };
-  for (int index = 0; index < RequestLimiter::max_new_stale_data_rate; ++index) ASSERT_TRUE(try_admit(index, 1));
-  EXPECT_FALSE(try_admit(9999, 1));
-  EXPECT_FALSE(try_admit(9999, 2));
-  EXPECT_TRUE(try_admit(9999, 1));
+  const auto burst_count = RequestLimiter::max_new_stale_data_rate * RequestLimiter::new_stale_data_burst_duration / 1s;
+  for (int index = 0; index < burst_count; ++index) ASSERT_TRUE(try_admit(index, 1));
+  EXPECT_FALSE(try_admit(99'999, 1));
+  EXPECT_FALSE(try_admit(99'999, 2));
+  EXPECT_TRUE(try_admit(99'999, 1));
+}
+
+// One server's share of a zone's orphans: 3,300 channels repeat their probes, and then try a new port once.
+TEST_F(RequestLimiterTest, RepeatsOfStaleDataLeaveRoomForNewPorts) {
+  const auto count_admitted = [&](uint16_t port) {
+    int count = 0;
+    for (uint32_t id = 0; id < 3300; ++id, now_ += 50us)
+      count += limiter_.try_admit_stale_data({source_, port}, {.bundle_id = BundleId{id}}, now_) ? 1 : 0;
+    return count;
+  };
+  for (int round = 0; round < 8; ++round) EXPECT_EQ(count_admitted(1), 3300);
+  EXPECT_EQ(count_admitted(2), 3300);
 }
 
 TEST_F(RequestLimiterTest, SourceWithACookieUsesOnlyItsOwnBudget) {
