@@ -162,7 +162,9 @@ TimePoint AgentPathManager::get_earliest_probe_time(const Channel& channel, Time
 
 TimePoint AgentPathManager::get_port_change_time(const Channel& channel) const {
   const bool is_urgent = is_searching() || is_cut_off(channels_);
-  TimePoint time = channel.path.get_port_change_time(channel.sender.get_rtt(), is_urgent);
+  const bool is_owner_late = channel.sender.get_lateness_margin() > Duration::zero();
+  TimePoint time = channel.path.get_port_change_time(channel.sender.get_rtt(), is_urgent,
+                                                     is_owner_late ? no_deadline : receiver_.get_last_receive_time());
   if (is_urgent || time == no_deadline) return time;
   // A new port costs a late owner more than its silence costs the site.
   time += late_owner_margins_per_port * channel.sender.get_lateness_margin();

@@ -14,6 +14,8 @@ constexpr Duration fast_probing_time = 3s;
 constexpr Duration min_port_timeout = 250ms;
 // A search keeps its first port for the usual replacement of an owner, which needs no other port.
 constexpr Duration first_search_port_timeout = 400ms;
+// A site with traffic starts its search after about this much silence. An idle one starts later, and catches up.
+constexpr Duration usual_search_delay = 300ms;
 constexpr Duration unknown_rtt_port_timeout = 900ms;
 // The port timeout allows for a second round trip of up to this length.
 constexpr Duration max_rtt_allowance = 150ms;
@@ -57,11 +59,15 @@ void PathState::schedule_probe(Duration min_interval, Duration max_interval, Tim
       now + std::max(min_interval, std::min((get_probing_duration(now) - fast_probing_time) / 4, max_interval));
 }
 
-TimePoint PathState::get_port_change_time(Duration rtt, bool is_searching) const {
+TimePoint PathState::get_port_change_time(Duration rtt, bool is_searching, TimePoint silence_start_time) const {
   if (!is_probing()) return no_deadline;
+  const TimePoint search_start_time =
+      std::min(start_time_ - usual_search_delay, silence_start_time) + usual_search_delay;
   // A search does not wait for the answer, which can still select the earlier port.
-  if (is_searching && port_change_count_ > 0) return port_time_ + get_search_port_timeout(port_time_ - start_time_);
-  if (is_searching && rtt != Duration::zero()) return port_time_ + first_search_port_timeout;
+  if (is_searching && port_change_count_ > 0)
+    return port_time_ + get_search_port_timeout(port_time_ - search_start_time);
+  if (is_searching && rtt != Duration::zero())
+    return port_time_ + std::max(first_search_port_timeout - (start_time_ - search_start_time), min_port_timeout);
   const Duration timeout =
       rtt == Duration::zero() ? unknown_rtt_port_timeout : rtt + std::min(rtt, max_rtt_allowance) + 100ms;
   // The new port may reach the same dead server, so the backoff starts with the third change.

@@ -29,8 +29,9 @@ class PathState {
   // Returns the start of the episode or its latest port change.
   [[nodiscard]] TimePoint get_port_time() const { return port_time_; }
 
-  // `rtt` is zero if it is unknown. `is_searching` means that no other channel works either.
-  [[nodiscard]] TimePoint get_port_change_time(Duration rtt, bool is_searching) const;
+  // `rtt` is zero if it is unknown. `is_searching` means that no other channel works either. A search is faster if
+  // `silence_start_time`, the link's latest arrival, is long before it; no_deadline prevents that.
+  [[nodiscard]] TimePoint get_port_change_time(Duration rtt, bool is_searching, TimePoint silence_start_time) const;
   void handle_port_change(Duration rtt, TimePoint now);
   // Returns whether a channel that works with heavy loss may try another port, and so another server.
   bool try_leave_lossy_port(TimePoint now) { return lossy_port_budget_.try_acquire_token(now); }
