@@ -25,7 +25,7 @@ a thread that sleeps, because only it can wake one. So the backlog that a thread
 - The shared ring's times do not rise. The program now reads the clock before it reserves, so no record has a later time than a packet that followed it.
 - A thread that stops polling clears a flag and then scans. The program publishes and then reads the flag, and wakes the thread if it is clear.
 
-A kernel whose clock counts only ticks keeps the shared ring. `PacketMergerTest` fails without the merge. It passes on Debian's Linux 6.1 under QEMU with the unit's capabilities, as do the tests of a Geneve batch and of UDP aggregates.
+A kernel whose clock counts only ticks keeps the shared ring. `PacketMergerTest` fails without the merge. It passes on Debian's Linux 6.1 under QEMU with the unit's capabilities, as do tests of a Geneve batch and of TCP and UDP aggregates.
 
 ## Results
 

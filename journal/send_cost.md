@@ -30,6 +30,7 @@ Real processes in dilated time, on 6 CPUs of a busy machine. For the sends, each
 | That, and a bound socket without an address per message | 5,885 | No |
 
 [server_io.md](server_io.md) had rejected the tunnels' ring, because each datagram found it idle and raised an interrupt. With cells, a worker gets several messages per iteration, and keeps polling.
+The ring has 8 MiB. By calculation it holds more small datagrams than the socket's buffer did, and about a third fewer full ones.
 
 **Wrong guess:** [batch_level.md](batch_level.md) and I expected 8% for light sites from the BPF batch. Each clone makes the kernel allocate, zero and copy the original's buffer again. That, the call itself and the
 checksum in software cost as much as the message and the separate interrupt that it saves.
