@@ -45,8 +45,12 @@ class IngressTable {
     return !quota_.is_full() || slots_.contains(make_key(header));
   }
 
-  void release_slot(const ChannelHeader& header) {
-    if (slots_.erase(make_key(header)) > 0) quota_.release_slot();
+  void release_slot(const ChannelHeader& header, TimePoint now) {
+    const auto entry = slots_.find(make_key(header));
+    if (entry == slots_.end()) return;
+    loss_meter_.finish_channel(header.bundle_id, entry->second.sample, now);
+    slots_.erase(entry);
+    quota_.release_slot();
   }
 
   void expire_slots(TimePoint now) {

@@ -54,6 +54,11 @@ class SiteLossMeter {
     if (sample.expected_count >= sample_size) finish_sample(header.bundle_id, sample, now);
   }
 
+  // A site can leave a lossy port before the sample that would prove the loss is complete.
+  void finish_channel(BundleId bundle_id, Sample& sample, TimePoint now) {
+    if (sample.gap_count > 0 && proves_loss(sample)) finish_sample(bundle_id, sample, now);
+  }
+
   SiteLossCounts count_bundles(TimePoint now) {
     absl::erase_if(verdicts_, [now](const auto& entry) { return now >= entry.second.expiry_time; });
     SiteLossCounts counts;
@@ -74,14 +79,19 @@ class SiteLossMeter {
     TimePoint expiry_time;
   };
 
+  static bool has_heavy_loss(const Sample& sample) { return 4 * sample.received_count <= 3 * sample.expected_count; }
+
   // A single gap, as after a pause of this thread, is no loss.
+  static bool proves_loss(const Sample& sample) {
+    return has_heavy_loss(sample) && (sample.follows_lossy_sample ||
+                                      (sample.gap_count > 1 && 2 * sample.received_count <= sample.expected_count));
+  }
+
   void finish_sample(BundleId bundle_id, Sample& sample, TimePoint now) {
-    const bool is_lossy = 4 * sample.received_count <= 3 * sample.expected_count;
-    const bool is_proven = is_lossy && (sample.follows_lossy_sample ||
-                                        (sample.gap_count > 1 && 2 * sample.received_count <= sample.expected_count));
+    const bool is_lossy = has_heavy_loss(sample);
     const bool is_lossless = sample.received_count >= sample.expected_count;
     if (verdicts_.size() < max_verdict_count || verdicts_.contains(bundle_id)) {
-      verdicts_[bundle_id] = {{1, is_proven ? 1U : 0U, is_lossless ? 1U : 0U},
+      verdicts_[bundle_id] = {{1, proves_loss(sample) ? 1U : 0U, is_lossless ? 1U : 0U},
                               now + (is_lossy ? lossy_verdict_lifetime : verdict_lifetime)};
     }
     sample = {.highest_number = sample.highest_number, .follows_lossy_sample = is_lossy};

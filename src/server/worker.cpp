@@ -310,7 +310,7 @@ class Worker::Impl {
 
   void notify_ingress(ServerId ingress_id, TunnelRecordKind kind, const ChannelHeader& header, TimePoint now) {
     if (ingress_id == options_.server_id) {
-      if (kind == TunnelRecordKind::release) return ingress_.release_slot(header);
+      if (kind == TunnelRecordKind::release) return ingress_.release_slot(header, now);
       return environment_.prioritize_bundle(header.bundle_id, now + trunk::call_notice_lifetime);
     }
     std::array<uint8_t, channel_header_size> datagram{};

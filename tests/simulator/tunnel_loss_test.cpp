@@ -156,7 +156,7 @@ bool is_lossy_ingress_of_only_site_named(uint64_t seed) {
   return query_status(simulation, ingress_index).has_lossy_site();
 }
 
-// In about 1 of 100 cases the site leaves after a single run of losses, which looks like an interruption.
+// In about 1 of 300 cases the site leaves after a single run of losses, which looks like an interruption.
 TEST(IngressLossTest, TheOnlySiteShowsWhichPublishedPortIsLossy) {
   int named_count = 0;
   for (uint64_t seed = 1; seed <= 16; ++seed) named_count += is_lossy_ingress_of_only_site_named(seed) ? 1 : 0;

@@ -15,3 +15,4 @@ reports the datagram as missing. The agent lowers its size as before, and no pac
 
 **Tests.** `OwnerReceiptTest.OversizedDatagramsLowerTheSizeWithoutDelayingPackets`;
 `tests/faults/ownership/move_to_lower_fabric_mtu_stalls_upstream.py`, also with `--release-agent`.
+Its one failure in CI had [another cause](late_receipt_stalls_long_path.md).
