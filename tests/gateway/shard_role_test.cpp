@@ -345,6 +345,26 @@ TEST_F(ShardRoleTest, SuccessorDropsPacketsThatTheHolderMayHaveOvertaken) {
   EXPECT_EQ(group.query_gateway(second, {}).gateway().counters().at("misrouted_packets"), 5);
 }
 
+// The failed gateways rank first, so the best working one offers late.
+TEST_F(ShardRoleTest, OutrankedStandbyIsReplacedOnceBehindFailedGateways) {
+  std::map<uint32_t, GatewayGroup::Node*> nodes{{2, &second}};
+  for (uint16_t id = 3; id <= 6; ++id) nodes[id] = &group.start_gateway(id);
+  std::vector<uint32_t> ranked_ids;
+  for (group.run_for(3s); ranked_ids.size() < 4; group.run_for(3s)) {
+    ranked_ids.push_back(group.read_shard().standby_id());
+    group.store.write_key(make_drain_key(static_cast<GatewayId>(ranked_ids.back())), "");
+  }
+  for (const uint32_t id : ranked_ids) {
+    nodes.at(id)->is_paused = id != ranked_ids.back();
+    group.store.apply_transaction({.writes = {{make_drain_key(static_cast<GatewayId>(id)), std::nullopt}}});
+  }
+  group.run_for(5s);
+  for (int count = 0; count < 20; ++count) {
+    group.run_for(100ms);
+    ASSERT_EQ(group.read_shard().standby_id(), ranked_ids.back());
+  }
+}
+
 TEST_F(ShardRoleTest, TakeoverTimeIsIndependentOfTheSubscriberCount) {
   for (uint32_t id = 2; id < 20'000; ++id) {
     group.write_subscriber(BundleId{id}, make_subscriber(first_pool_address + id));

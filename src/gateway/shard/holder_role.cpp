@@ -149,8 +149,10 @@ void HolderRole::handle_offer(StreamId stream_id, SecureStream& stream, const st
   const StandbyOrder named_order(
       shard_.record.get_record().standby_fitness(),
       context_.own_health.is_overloaded && !is_return ? 0 : shard_.get_standby_rank(shard_.record.get_standby_id()));
-  if (is_current && shard_.record.get_standby_id() != GatewayId{} && order < named_order)
+  if (is_current && shard_.record.get_standby_id() != GatewayId{} && order < named_order) {
     outranked_revision_ = shard_.record.get_revision();
+    outranked_time_ = context_.now;
+  }
   stream.send_message(standby::HolderRecords::encode_message(standby::Refusal{}));
 }
 
@@ -213,7 +215,8 @@ PlacementInput HolderRole::collect_placement_input() const {
                 .has_recent_grant = now - link_->get_grant_time() < standby::response_timeout,
                 .outranks_holder = is_outranked_by(id),
                 .is_first_choice =
-                    is_vacant && (link_->get_start_time() >= shard_.change_time || shard_.get_standby_rank(id) == 0)};
+                    is_vacant && (link_->get_start_time() >= shard_.change_time || shard_.get_standby_rank(id) == 0),
+                .was_outranked = link_->get_start_time() < outranked_time_};
   return input;
 }
 

@@ -73,6 +73,7 @@ class HolderRole {
   TimePoint next_voter_check_time_ = distant_past;
   // The record's revision at which a better standby than its own has offered.
   Revision outranked_revision_ = 0;
+  TimePoint outranked_time_ = distant_past;
   // The latest commit that only tested the ledger.
   TimePoint test_commit_time_ = distant_past;
   std::optional<HandoverReason> handover_reason_;

@@ -48,7 +48,7 @@ StandbyFields fill_vacancy(const PlacementInput& input, StandbyFields fields) {
   const ledger::StandbyFitness fitness = rate_standby(peer.health, input.holder);
   // A better gateway gets time for its offer.
   Duration delay = peer.is_first_choice && fitness == ledger::STANDBY_FIT ? 0s : standby::response_timeout;
-  if (peer.id == fields.failed_standby_id) delay = standby_trial_duration;
+  if (peer.id == fields.failed_standby_id || peer.was_outranked) delay = standby_trial_duration;
   if (fitness == ledger::STANDBY_EXCLUDED || input.record_age < delay) return fields;
   fields.standby_id = peer.id;
   fields.standby_fitness = fitness;

@@ -67,6 +67,8 @@ struct PlacementPeer {
   // No better candidate can be on its way: it is the best standby of the ranking, or has offered after the vacancy
   // began.
   bool is_first_choice = false;
+  // It was the standby until a better gateway offered. That one's next offer is later by its rank.
+  bool was_outranked = false;
 };
 
 struct PlacementInput {
