@@ -164,6 +164,23 @@ struct probe_header {
   __be32 shard_id;
 };
 
+// The buffers that route_packet() passes to helpers. Without CAP_PERFMON, the verifier adds a speculation barrier to
+// each write of the stack.
+struct route_buffers {
+  union ip_header header;
+  struct probe_header probe;
+  __be64 address[2];
+  __u32 index;
+  struct prefix_key prefix;
+};
+
+struct {
+  __uint(type, BPF_MAP_TYPE_PERCPU_ARRAY);
+  __uint(max_entries, 1);
+  __uint(key_size, sizeof(__u32));
+  __uint(value_size, sizeof(struct route_buffers));
+} cpu_buffers SEC(".maps");
+
 // Without CAP_PERFMON, Linux 6.1 refuses a short write to a stack word that has held a register. So this writes a
 // whole word, and the build avoids the 32-bit registers of -mcpu=v3.
 static __always_inline void* find_element(void* array, __u64 index) {
@@ -171,8 +188,20 @@ static __always_inline void* find_element(void* array, __u64 index) {
   return bpf_map_lookup_elem(array, &key);
 }
 
+static __always_inline void* find_element_without_stack(void* array, __u32 index, struct route_buffers* buffers) {
+  buffers->index = index;
+  return bpf_map_lookup_elem(array, &buffers->index);
+}
+
 static __always_inline __u32 get_traffic_class(const union ip_header* header) {
   return header->ipv4.version == 4 ? header->ipv4.tos : bpf_ntohs(*(const __be16*)header) >> 4;
+}
+
+// Without CAP_PERFMON, Linux 6.1 refuses a load from an offset that a condition selects.
+static __always_inline __u64 get_protocol(const union ip_header* header) {
+  __u64 ipv4_protocol = header->ipv4.protocol;
+  barrier_var(ipv4_protocol);
+  return header->ipv4.version == 4 ? ipv4_protocol : header->ipv6.nexthdr;
 }
 
 static __always_inline void count_drops(__u32 slot_index, struct core_slot* slot, __u32 flood_count,
@@ -270,7 +299,7 @@ static __always_inline int read_probe(struct __sk_buff* packet, __u32 offset, co
   const int is_ipv4 = header->ipv4.version == 4;
   // Most packets need no second load.
   if (is_ipv4 && ((const struct udphdr*)(&header->ipv4 + 1))->dest != bpf_htons(core_probe_port)) return 0;
-  return (is_ipv4 ? header->ipv4.protocol : header->ipv6.nexthdr) == IPPROTO_UDP &&
+  return get_protocol(header) == IPPROTO_UDP &&
          bpf_skb_load_bytes(packet, offset + (is_ipv4 ? sizeof header->ipv4 : sizeof header->ipv6), probe,
                             sizeof *probe) == 0 &&
          probe->udp.dest == bpf_htons(core_probe_port) && probe->marker == bpf_cpu_to_be64(core_probe_marker);
@@ -301,22 +330,24 @@ static __always_inline int take_foreign_probe(struct __sk_buff* packet, __u32 of
 // Its lower half is slot 0.
 static const __u64 no_slot_index = 1ULL << 32;
 
-static __always_inline __u64 find_slot_index(const struct prefix_key* key) {
-  const __u64 address = bpf_be64_to_cpu(key->address);
+static __always_inline __u64 find_slot_index(struct route_buffers* buffers) {
+  const __u64 address = bpf_be64_to_cpu(buffers->prefix.address);
   const __u32 slot_index = get_address_slot_index(address, slot_count);
-  const struct core_slot* slot = find_element(&slots, slot_index);
+  const struct core_slot* slot = find_element_without_stack(&slots, slot_index, buffers);
   if (slot && slot->ipv4_address != 0 && address == (ipv4_key_prefix | slot->ipv4_address)) return slot_index;
-  const __u32* entry = bpf_map_lookup_elem(&addresses, &key->address);
-  if (!entry) entry = bpf_map_lookup_elem(&prefixes, key);
+  const __u32* entry = bpf_map_lookup_elem(&addresses, &buffers->prefix.address);
+  if (!entry) entry = bpf_map_lookup_elem(&prefixes, &buffers->prefix);
   return entry ? *entry : no_slot_index;
 }
 
-static __always_inline int is_reserved_destination(const union ip_header* header) {
-  __be64 address[2] = {};
+static __always_inline int is_reserved_destination(struct route_buffers* buffers) {
+  const union ip_header* header = &buffers->header;
+  __be64* address = buffers->address;
   if (header->ipv4.version == 4) {
+    address[0] = 0;
     address[1] = bpf_cpu_to_be64(ipv4_mapped_prefix | bpf_ntohl(header->ipv4.daddr));
   } else {
-    __builtin_memcpy(address, &header->ipv6.daddr, sizeof address);
+    __builtin_memcpy(address, &header->ipv6.daddr, sizeof buffers->address);
   }
   const __u64 index = get_reserved_filter_index(bpf_be64_to_cpu(address[0]), bpf_be64_to_cpu(address[1]));
   return (reserved_filter[index / 64] >> index % 64 & 1) && bpf_map_lookup_elem(&reserved, address) != 0;
@@ -398,49 +429,48 @@ static __always_inline int has_partial_checksum(struct __sk_buff* packet) {
 // leaves a bundle's packet that has segments or a partial checksum.
 static __always_inline int route_packet(struct __sk_buff* packet, __u32 offset, __u32 size, __u32 segment_size,
                                         __u32 flags, const int leaves_offloads) {
-  union ip_header header = {};
-  // Aligned for the same reason as in find_element().
-  struct __attribute__((aligned(8))) {
-    __u32 padding;
-    struct prefix_key prefix;
-  } key = {.prefix.length = 64};
-  if (size >= sizeof header
-          ? bpf_skb_load_bytes(packet, offset, &header, sizeof header)
-          : size < sizeof header.ipv4 || bpf_skb_load_bytes(packet, offset, &header, sizeof header.ipv4)) {
+  struct route_buffers* buffers = find_element(&cpu_buffers, 0);
+  if (!buffers) return verdict_foreign;
+  __builtin_memset(buffers, 0, offsetof(struct route_buffers, address));
+  buffers->prefix.length = 64;
+  union ip_header* header = &buffers->header;
+  struct probe_header* probe = &buffers->probe;
+  if (size >= sizeof *header
+          ? bpf_skb_load_bytes(packet, offset, header, sizeof *header)
+          : size < sizeof header->ipv4 || bpf_skb_load_bytes(packet, offset, header, sizeof header->ipv4)) {
     return verdict_foreign;
   }
-  if (header.ipv4.version == 4) {
-    key.prefix.address = bpf_cpu_to_be64(ipv4_key_prefix | bpf_ntohl(header.ipv4.daddr));
-  } else if (header.ipv6.version == 6) {
+  if (header->ipv4.version == 4) {
+    buffers->prefix.address = bpf_cpu_to_be64(ipv4_key_prefix | bpf_ntohl(header->ipv4.daddr));
+  } else if (header->ipv6.version == 6) {
     // A Linux interface sends multicast listener reports of its own accord.
-    if (header.ipv6.daddr.in6_u.u6_addr8[0] == 0xff) return verdict_multicast;
-    __builtin_memcpy(&key.prefix.address, &header.ipv6.daddr, sizeof key.prefix.address);
+    if (header->ipv6.daddr.in6_u.u6_addr8[0] == 0xff) return verdict_multicast;
+    __builtin_memcpy(&buffers->prefix.address, &header->ipv6.daddr, sizeof buffers->prefix.address);
   } else {
     return verdict_foreign;
   }
-  const __u64 entry = find_slot_index(&key.prefix);
+  const __u64 entry = find_slot_index(buffers);
   const __u32 slot_index = entry;
-  struct core_slot* slot = find_element(&slots, slot_index);
+  struct core_slot* slot = find_element_without_stack(&slots, slot_index, buffers);
   if (!slot) return verdict_foreign;
 
   union record_word record = {.fields = {.bundle_id = slot->bundle_id, .size = size, .segment_size = segment_size}};
   const __u32 thread_index = slot->thread_index;
-  struct probe_header probe = {};
-  const int is_probe = read_probe(packet, offset, &header, &probe);
-  if (is_probe && take_own_probe(packet, offset, size, &probe)) return verdict_taken;
-  if (entry == no_slot_index || is_reserved_destination(&header)) return verdict_foreign;
-  if (is_probe) return take_foreign_probe(packet, offset, size, &probe);
+  const int is_probe = read_probe(packet, offset, header, probe);
+  if (is_probe && take_own_probe(packet, offset, size, probe)) return verdict_taken;
+  if (entry == no_slot_index || is_reserved_destination(buffers)) return verdict_foreign;
+  if (is_probe) return take_foreign_probe(packet, offset, size, probe);
   if (slot_index == 0) return verdict_unassigned;
   const __u32 count = count_segments(packet, size, segment_size);
   if (leaves_offloads && (segment_size > 0 || has_partial_checksum(packet))) {
     __sync_fetch_and_add(&slot->redirected_count, count);
-    return is_tcp_aggregate(&header, size, segment_size) ? verdict_tcp_aggregate : verdict_offloaded;
+    return is_tcp_aggregate(header, size, segment_size) ? verdict_tcp_aggregate : verdict_offloaded;
   }
   if (flags & flag_redirected) slot->redirected_count = 0;
   __sync_fetch_and_add(&slot->arrived_count, count);
 
-  void* ring = find_element(&rings, thread_index);
-  struct core_thread* thread = find_element(&threads, thread_index);
+  void* ring = find_element_without_stack(&rings, thread_index, buffers);
+  struct core_thread* thread = find_element_without_stack(&threads, thread_index, buffers);
   if (!ring || !thread) return verdict_unassigned;
   const __u64 now = bpf_ktime_get_coarse_ns();
   if (!admit_packets(&slot->next_time_ns, (__u64)count * slot->packet_interval_ns, now)) {
@@ -450,15 +480,15 @@ static __always_inline int route_packet(struct __sk_buff* packet, __u32 offset, 
   const __u64 interval = get_maximum(get_maximum(slot->share_interval_ns, thread->share_interval_ns),
                                      get_congested_interval(ring, thread, now));
   if (interval > 0) {
-    const int is_sparse = (get_traffic_class(&header) >> 2 & 63) == expedited_code_point ||
-                          update_flow(hash_flow(&header, slot_index, &probe.udp), size, now);
+    const int is_sparse = (get_traffic_class(header) >> 2 & 63) == expedited_code_point ||
+                          update_flow(hash_flow(header, slot_index, &probe->udp), size, now);
     if (!admit_to_share(slot, thread->share_burst_ns, interval, count, is_sparse, now)) {
       count_drops(slot_index, slot, 0, count);
       return verdict_taken;
     }
   }
   // RFC 6040, section 4.2.
-  const __u32 ecn = get_traffic_class(&header) & 3;
+  const __u32 ecn = get_traffic_class(header) & 3;
   const __u32 outer_ecn = flags & outer_ecn_mask;
   if (outer_ecn == ecn_congested || (outer_ecn == ecn_capable_1 && ecn == ecn_capable_0)) record.fields.ecn = outer_ecn;
   if ((outer_ecn == ecn_congested && ecn == ecn_not_capable) || size > max_record_size ||
