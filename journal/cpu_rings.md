@@ -57,5 +57,19 @@ three alternating rounds took 2,869, 2,438 and 2,729 ns with tc, and 2,226, 2,38
 
 About 870 ns remain on the slice. Some 280 are the copy into memory that another CPU reads next, 170 the slot and the policer, and the rest the kernel's handling of one socket buffer.
 
-**The lab understates the program's cost.** It runs as root. Without `CAP_PERFMON`, as in the unit, the verifier adds a speculation barrier to most stack writes, about 30 per packet. With warm caches,
-`BPF_PROG_RUN` took 215 to 264 ns per packet as root, and 418 to 423 with the unit's capabilities. Scratch memory in a map would remove about half of the barriers. That is not built.
+## The unit's capabilities
+
+**The lab understates the program's cost.** It runs as root. Without `CAP_PERFMON`, as in the unit, the verifier adds a speculation barrier to each write of a stack word, about 30 per packet.
+The helpers' buffers are now in a per-CPU map, which removes a third of them. Most of the others are spilled registers. `BPF_PROG_RUN` with warm caches, four alternating rounds on the busy machine, in ns per packet:
+
+| | As root | With the unit's capabilities |
+|---|---|---|
+| Buffers on the stack | 242, 207, 242, 233 | 424, 378, 386, 398 |
+| In a map | 200, 247, 201, 228 | 321, 378, 331, 375 |
+
+The first version passed here and failed on Linux 6.1, because the compiler selected the offset of the protocol field by a condition.
+
+## Probes
+
+Each returning probe raised an interrupt to wake a thread that was polling anyway. The probes' ring now stays readable together with the shared ring. In two profiles of the slice, the port's program inside
+a thread's own writes fell from 36 to 12 ns per packet.

@@ -92,5 +92,14 @@ TEST_F(PacketMergerTest, LosesNoOrderAndNoWakeUpBesideAConcurrentSender) {
   EXPECT_EQ(wrong_count_, 0);
 }
 
+TEST_F(PacketMergerTest, ReportsAProbeThatArrivesDuringTheLastPoll) {
+  const PathProbe probe = make_probe(port_->find_probe_token().value(), "100.64.0.0");
+  send_numbered_packets(100);
+  EXPECT_FALSE(port_->read_packets(1000, [](auto, auto) {}));
+  send_numbered_packets(1);
+  port_->read_packets(1000, [&](auto, auto) { port_->write_probe(probe, {}); });
+  EXPECT_EQ(parse_path_probe(read_packets(1).at(0)), probe);
+}
+
 }  // namespace
 }  // namespace stackbond

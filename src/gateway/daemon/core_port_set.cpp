@@ -154,8 +154,7 @@ class CorePortSet::Port final : public CoreInterface {
         probe_ring_(state.programs.get_probe_ring_descriptor(thread_index), CorePrograms::probe_ring_size),
         epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll descriptor")),
         carrier_(state.link->get_interface_indexes()) {
-    watch_ring(EPOLL_CTL_ADD, state.programs.get_ring_descriptor(thread_index));
-    watch_ring(EPOLL_CTL_ADD, state.programs.get_probe_ring_descriptor(thread_index));
+    watch_rings(EPOLL_CTL_ADD);
     set_thread_share(0, share_burst_duration);
     unfiltered_write_counts_.resize(state.link->get_router_count());
   }
@@ -264,8 +263,10 @@ class CorePortSet::Port final : public CoreInterface {
       });
       flush_input();
     }
-    probe_ring_.release_batch();
-    if (has_probes) return true;
+    if (has_probes) {
+      probe_ring_.release_batch();
+      return true;
+    }
 
     merger_.start_reading();
     merger_.read_batch(batch_);
@@ -281,8 +282,11 @@ class CorePortSet::Port final : public CoreInterface {
       flush_input();
       std::swap(batch_, next_batch_);
     }
-    // A modification makes epoll poll the ring.
-    if (merger_.finish_reading()) watch_ring(EPOLL_CTL_MOD, state_.programs.get_ring_descriptor(thread_index_));
+    // A thread that is about to poll again needs no wake-up for a probe either.
+    const bool is_kept_readable = merger_.finish_reading();
+    is_kept_readable ? probe_ring_.release_batch_and_keep_polling() : probe_ring_.release_batch();
+    // A modification makes epoll find the records that have raised no wake-up.
+    if (std::exchange(is_kept_readable_, is_kept_readable) != is_kept_readable) watch_rings(EPOLL_CTL_MOD);
     return is_last_batch && merger_.get_backlog_size() > 0;
   }
 
@@ -309,9 +313,12 @@ class CorePortSet::Port final : public CoreInterface {
   }
 
  private:
-  void watch_ring(int operation, int ring_descriptor) const {
-    epoll_event event{.events = EPOLLIN};
-    check_system_call(epoll_ctl(epoll_.get(), operation, ring_descriptor, &event), "cannot watch a BPF ring buffer");
+  void watch_rings(int operation) const {
+    for (const int descriptor : {state_.programs.get_ring_descriptor(thread_index_),
+                                 state_.programs.get_probe_ring_descriptor(thread_index_)}) {
+      epoll_event event{.events = EPOLLIN};
+      check_system_call(epoll_ctl(epoll_.get(), operation, descriptor, &event), "cannot watch a BPF ring buffer");
+    }
   }
 
   const AddressPolicy& get_policy() {
@@ -371,6 +378,8 @@ class CorePortSet::Port final : public CoreInterface {
   PacketMerger::Batch batch_;
   PacketMerger::Batch next_batch_;
   RingReader probe_ring_;
+  // The latest result of PacketMerger::finish_reading().
+  bool is_kept_readable_ = false;
   FileDescriptor epoll_;
   CarrierMonitor carrier_;
   std::vector<ByteView> input_;

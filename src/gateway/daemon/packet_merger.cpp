@@ -142,10 +142,9 @@ bool PacketMerger::finish_reading() {
     if (read_position.load(std::memory_order_relaxed) != ring.position)
       read_position.store(ring.position, std::memory_order_release);
   }
-  const bool was_readable =
-      std::exchange(is_kept_readable_, is_polling_ || !heads_.empty() || end_time_ns_ != UINT64_MAX);
-  is_kept_readable_ ? shared_ring_.release_batch_and_keep_polling() : shared_ring_.release_batch();
-  return is_kept_readable_ && !was_readable;
+  const bool is_kept_readable = is_polling_ || !heads_.empty() || end_time_ns_ != UINT64_MAX;
+  is_kept_readable ? shared_ring_.release_batch_and_keep_polling() : shared_ring_.release_batch();
+  return is_kept_readable;
 }
 
 }  // namespace stackbond

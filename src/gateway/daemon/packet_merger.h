@@ -30,8 +30,8 @@ class PacketMerger {
   void start_reading();
   // Replaces `batch` by the next packets, or by none. They are valid until finish_reading().
   void read_batch(Batch& batch);
-  // Frees the packets that were read. The shared ring's descriptor stays readable while a packet can arrive or wait
-  // without a wake-up. Returns true at the start of that state, which the kernel may not have reported to epoll.
+  // Frees the packets that were read. Returns true if a packet can arrive or wait without a wake-up. The shared ring's
+  // descriptor then stays readable, which the kernel may not have reported to epoll.
   bool finish_reading();
 
   [[nodiscard]] size_t get_backlog_size() const;
@@ -67,7 +67,6 @@ class PacketMerger {
   // The bytes that were read from the snapshot.
   size_t snapshot_read_size_ = 0;
   bool is_polling_ = false;
-  bool is_kept_readable_ = false;
 };
 
 }  // namespace stackbond
