@@ -33,3 +33,22 @@ process has the same input in both. Only a further sender could tell them apart.
 
 The notice appears in 198 of 200 simulated cases with 60 to 80% of loss. In the one that I traced, the site left after a stall, so the server probably saw a single interruption.
 A wrong guess was that a last lossless burst had erased the evidence: keeping it for 2 s changed nothing.
+
+## The remaining misses
+
+The script for one site failed in 1 of 60 runs on real processes, because `status` named nobody. The site had left the port within the sample that would have proved
+the loss. The server now judges that incomplete sample when the owner releases the channel's slot. In 1,800 simulated cases, the misses fell from 11 to 5. The rest is
+not traced; a server that sees one interruption or nothing cannot know more. `SiteLossMeterTest` has both cases.
+
+A fixed pattern of 7 losses in 10 instead of the random one named the server in 150 of 150 runs, but one of them lost a packet, so the script is unchanged.
+In that run and in a traced simulation, one channel had reached a lossless port. The loss of its former ports still counted against it, so the repairs took the lossy
+channel until a packet was given up. That happened in 1 of 600 simulations with about eight affected sites each. These attempts were not kept:
+
+| At a change of port for heavy loss | Longest delay of a simulation, 90th percentile, ms |
+|---|---|
+| No change | 413 to 421 |
+| The packets' loss counts start again | 413 to 418 |
+| The same, and the channel's loss fraction starts again | 377 to 406 |
+| Both, and late results of the former port are ignored | 426 to 490 |
+
+The second change addresses the cause, but 700 simulations cannot show its effect on so rare a loss. Its cost for a lossy modem, which would look good once a minute, was not measured.
