@@ -45,6 +45,6 @@ minimum duration: for 2 s after a stall or a takeover, no forwarder's packets co
 
 ## What remains
 
-A late router can move flows to a standby less than 100 ms before a handover to it, or for under 100 ms between zones. Their order is then unknown, and a few packets are dropped and
-counted (simulated). The standby would need a permanent forwarding connection for the first case, and a holder of release 0.4.0 would track every flow while one exists.
+A late router can move flows for under 100 ms between zones. Their order is then unknown, and a few packets are dropped and counted (simulated).
+[A later fix](bugs/core_routes/standby_drops_unsent_packets.md) keeps the packets that reach a standby just before a handover to it.
 A flow that mixes fragments and whole packets is now one flow, so it can have counted drops while two routers that carry its parts disagree.
