@@ -5,6 +5,9 @@
 #include <bit>
 #include <cerrno>
 
+#include "net/offload_header.h"
+#include "wire/ip_packet.h"
+
 namespace stackbond {
 namespace {
 
@@ -14,6 +17,8 @@ constexpr size_t queue_byte_capacity = size_t{128} << 10;
 constexpr size_t queue_datagram_capacity = 1024;
 // UDP_MAX_SEGMENTS before Linux 6.9.
 constexpr size_t max_segment_count = 64;
+// Fewer frames do not repay the call of a FrameBatch.
+constexpr size_t min_batched_frame_count = 8;
 
 template <typename T>
 void append_control_value(msghdr& header, int level, int type, const T& value) {
@@ -58,6 +63,7 @@ void UdpSender::release_queue() {
   batches_ = std::vector<Batch>();
   vectors_ = std::vector<iovec>();
   messages_ = std::vector<mmsghdr>();
+  batch_indexes_ = std::vector<uint32_t>();
 }
 
 bool UdpSender::has_capacity(size_t size) const {
@@ -93,7 +99,14 @@ std::span<const uint32_t> UdpSender::flush() {
     uint32_t& batch_index = find_batch_index(path);
     while (index < datagrams_.size() && datagrams_[index].path == path) add_to_batch(index++, batch_index);
   }
-  for (Batch& batch : batches_) messages_.push_back({.msg_hdr = build_message(batch)});
+  for (Batch& batch : batches_) write_frame_header(batch);
+  if (options_.frame_batch != nullptr) send_single_frames();
+  batch_indexes_.clear();
+  for (uint32_t index = 0; index < batches_.size(); ++index) {
+    if (batches_[index].takes_frame_batch) continue;
+    batch_indexes_.push_back(index);
+    messages_.push_back({.msg_hdr = build_message(batches_[index])});
+  }
   send_messages();
   counters_.sent_datagrams += datagrams_.size() - failed_indexes_.size();
   buffer_used_size_ = 0;
@@ -121,8 +134,8 @@ void UdpSender::add_to_batch(uint32_t index, uint32_t& batch_index) {
     batch.last_index = index;
     ++batch.datagram_count;
   } else {
-    batch_index = static_cast<uint32_t>(batches_.size());
-    batches_.push_back({.first_index = index, .last_index = index, .datagram_count = 1});
+    batches_.push_back({.first_index = index, .last_index = index, .datagram_count = 1, .previous_index = batch_index});
+    batch_index = static_cast<uint32_t>(batches_.size() - 1);
     if (options_.frame_socket != nullptr) options_.frame_socket->prefetch_path(datagram.path);
   }
 }
@@ -175,14 +188,60 @@ msghdr UdpSender::build_udp_message(Batch& batch) {
   return header;
 }
 
-msghdr UdpSender::build_message(Batch& batch) {
+void UdpSender::write_frame_header(Batch& batch) const {
   const Datagram& first = datagrams_[batch.first_index];
   const size_t payload_size = size_t{batch.datagram_count - 1} * first.size + datagrams_[batch.last_index].size;
-  FrameHeader& header = batch.frame_header;
   batch.is_frame = options_.frame_socket != nullptr && first.size <= options_.max_segment_size &&
                    options_.frame_socket->write_header(first.path, payload_size, first.size,
-                                                       socket_.is_fragmentation_allowed(), header);
+                                                       socket_.is_fragmentation_allowed(), batch.frame_header);
+}
+
+void UdpSender::send_single_frames() {
+  batch_indexes_.clear();
+  for (uint32_t index = 0; index < batches_.size(); ++index) {
+    Batch& batch = batches_[index];
+    batch.takes_frame_batch = batch.is_frame && batch.datagram_count == 1 &&
+                              batch.frame_header.size - sizeof(OffloadHeader) + datagrams_[batch.first_index].size <=
+                                  FrameBatch::max_frame_size &&
+                              (batch.previous_index == no_index || batches_[batch.previous_index].takes_frame_batch);
+    if (batch.takes_frame_batch) batch_indexes_.push_back(index);
+  }
+  std::span<const uint32_t> remaining = batch_indexes_;
+  while (remaining.size() >= min_batched_frame_count) {
+    const size_t count = std::min(remaining.size(), FrameBatch::max_frame_count);
+    send_frame_batch(remaining.first(count));
+    remaining = remaining.subspan(count);
+  }
+  for (const uint32_t index : remaining) batches_[index].takes_frame_batch = false;
+}
+
+void UdpSender::send_frame_batch(std::span<const uint32_t> batch_indexes) {
+  for (const uint32_t index : batch_indexes) {
+    const FrameHeader& header = batches_[index].frame_header;
+    const Datagram& datagram = datagrams_[batches_[index].first_index];
+    const ByteView headers = ByteView(header.bytes).first(header.size).subspan(sizeof(OffloadHeader));
+    const MutableByteView frame =
+        options_.frame_batch->append_frame(header.destination.sll_ifindex, headers.size() + datagram.size);
+    copy_bytes(headers, frame);
+    copy_bytes(ByteView(buffer_).subspan(datagram.offset, datagram.size), frame.subspan(headers.size()));
+    complete_checksum(frame.subspan(headers.size() - sizeof(udphdr)), udp_checksum_offset);
+  }
+  const std::span<const int> error_numbers = options_.frame_batch->send_frames();
+  for (size_t index = 0; index < batch_indexes.size(); ++index) {
+    if (error_numbers[index] == 0) {
+      ++counters_.sent_messages;
+      ++counters_.sent_frames;
+      ++counters_.batched_frames;
+    } else {
+      errno = error_numbers[index];
+      handle_rejected_batch(batches_[batch_indexes[index]]);
+    }
+  }
+}
+
+msghdr UdpSender::build_message(Batch& batch) {
   if (!batch.is_frame) return build_udp_message(batch);
+  FrameHeader& header = batch.frame_header;
   const size_t first_vector_index = vectors_.size();
   vectors_.push_back({header.bytes.data(), header.size});
   append_payload_vectors(batch);
@@ -195,9 +254,9 @@ msghdr UdpSender::build_message(Batch& batch) {
 // Each call covers a run of messages for one socket, so that the messages keep their order.
 void UdpSender::send_messages() {
   for (size_t index = 0, run_end = 0; index < messages_.size();) {
-    const bool is_frame = batches_[index].is_frame;
+    const bool is_frame = batches_[batch_indexes_[index]].is_frame;
     run_end = std::max(run_end, index);
-    while (run_end < batches_.size() && batches_[run_end].is_frame == is_frame) ++run_end;
+    while (run_end < messages_.size() && batches_[batch_indexes_[run_end]].is_frame == is_frame) ++run_end;
     // After a partial result, the next call starts at the rejected message and reports its error.
     const int sent_count = sendmmsg(is_frame ? options_.frame_socket->get_descriptor() : socket_.get_descriptor(),
                                     &messages_[index], run_end - index, 0);
@@ -206,7 +265,7 @@ void UdpSender::send_messages() {
       counters_.sent_messages += sent_count;
       counters_.sent_frames += is_frame ? sent_count : 0;
     } else {
-      handle_rejected_batch(batches_[index++]);
+      handle_rejected_batch(batches_[batch_indexes_[index++]]);
     }
   }
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/io.h"
+#include "net/frame_batch.h"
 #include "net/frame_socket.h"
 #include "net/native_address.h"
 #include "net/udp_socket.h"
@@ -24,14 +25,17 @@ struct UdpSenderOptions {
   // If set, the datagrams of frequently used paths leave through it. It must outlive the sender, and `path.local` of
   // every datagram must be its source address.
   FrameSocket* frame_socket = nullptr;
+  // If set, it takes the frames with a single datagram in place of `frame_socket`. It must outlive the sender.
+  FrameBatch* frame_batch = nullptr;
 };
 
 struct UdpSendCounters {
   uint64_t sent_datagrams = 0;
   // Each is one datagram or one GSO batch.
   uint64_t sent_messages = 0;
-  // The messages that left through the frame socket.
+  // The messages that left through the frame socket or the frame batch, and those of the latter.
   uint64_t sent_frames = 0;
+  uint64_t batched_frames = 0;
   uint64_t failed_datagrams = 0;
   // Those of them that exceeded the interface's MTU, which is a normal result of an MTU probe.
   uint64_t oversized_datagrams = 0;
@@ -83,7 +87,10 @@ class UdpSender final : public DatagramSender {
     uint32_t first_index = 0;
     uint32_t last_index = 0;
     uint32_t datagram_count = 0;
+    // The previous batch of the same path.
+    uint32_t previous_index = no_index;
     bool is_frame = false;
+    bool takes_frame_batch = false;
     FrameHeader frame_header;
     NativeAddress destination;
     alignas(cmsghdr) std::array<uint8_t, max_control_size> control;
@@ -98,7 +105,11 @@ class UdpSender final : public DatagramSender {
   [[nodiscard]] uint32_t read_selector(const Datagram& datagram) const;
   void append_payload_vectors(const Batch& batch);
   msghdr build_udp_message(Batch& batch);
+  void write_frame_header(Batch& batch) const;
   msghdr build_message(Batch& batch);
+  // Sends the single datagrams that no message of their path precedes, if there are enough of them.
+  void send_single_frames();
+  void send_frame_batch(std::span<const uint32_t> batch_indexes);
   void send_messages();
   void handle_rejected_batch(const Batch& batch);
   void send_separately(const Batch& batch);
@@ -116,6 +127,8 @@ class UdpSender final : public DatagramSender {
   std::vector<uint32_t> batch_table_;
   std::vector<iovec> vectors_;
   std::vector<mmsghdr> messages_;
+  // The batches of send_single_frames(), and then the batch of each message.
+  std::vector<uint32_t> batch_indexes_;
   std::vector<uint32_t> failed_indexes_;
   UdpSendCounters counters_;
 };

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gmock/gmock.h>
 #include <linux/ethtool.h>
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
@@ -6,9 +7,13 @@
 #include <fstream>
 #include <numeric>
 
+#include "base/random.h"
 #include "lab/deployment/network_namespace.h"
+#include "lab/deployment/process.h"
+#include "net/bpf/bpf_frame_batch.h"
 #include "net/udp_sender.h"
 #include "tests/net/private_network.h"
+#include "tests/support/unit_capabilities.h"
 
 namespace stackbond::lab {
 namespace {
@@ -102,6 +107,47 @@ TEST_P(FrameSocketTest, FramesAndFragmentedDatagramsArriveIntactAndInOrder) {
   EXPECT_GT(get_frame_count(), initial_count);
 }
 
+class FrameBatchTest : public FrameSocketTest {
+ protected:
+  void SetUp() override {
+    FrameSocketTest::SetUp();
+    local_->run_inside([&] {
+      const UnitCapabilities capabilities;
+      frame_batch_ = std::make_unique<BpfFrameBatch>();
+    });
+    sender_ = std::make_unique<UdpSender>(
+        *socket_, UdpSenderOptions{.frame_socket = frame_socket_.get(), .frame_batch = frame_batch_.get()});
+    send_until_frames_are_used();
+  }
+
+  std::unique_ptr<FrameBatch> frame_batch_;
+};
+
+// Any change of the kernel's tables suspends the frames for a moment, so the number of rounds varies.
+TEST_P(FrameBatchTest, SingleDatagramsArriveIntactAndInOrderWithLaterMessages) {
+  SeededRandom random(3);
+  for (size_t round = 0; sender_->get_counters().batched_frames < 1000 && !HasFailure(); ++round) {
+    ASSERT_LT(round, 100'000);
+    // No datagram can join the GSO batch of a smaller one.
+    std::vector<size_t> sizes(1 + round * 3 % 80);
+    std::iota(sizes.begin(), sizes.end(), 1 + random.generate_uint64() % 1300);
+    sizes.insert(sizes.end(), {1400, 1400, 20, 30, 4000, 40});
+    local_->run_inside([&] { expect_delivery(sizes); });
+  }
+  EXPECT_EQ(sender_->get_counters().failed_datagrams, 0);
+}
+
+TEST_P(FrameBatchTest, ReportsEachFrameThatTheKernelRefuses) {
+  // It is full after two frames of 1,000 bytes.
+  run_checked_command({"sh", "-c", "tc qdisc add dev eth0 root tbf rate 8bit burst 1900 limit 1900"}, local_.get());
+  local_->run_inside([&] {
+    const unsigned index = if_nametoindex("eth0");
+    for (const unsigned interface_index : {index, index + 100, index, index})
+      std::ranges::fill(frame_batch_->append_frame(interface_index, 1000), 8);
+    EXPECT_THAT(frame_batch_->send_frames(), testing::ElementsAre(0, EINVAL, 0, ENOBUFS));
+  });
+}
+
 TEST_P(FrameSocketTest, FollowsAChangeOfTheNeighbourAddress) {
   send_until_frames_are_used();
   remote_->run_ip_commands({"link set eth0 address 02:00:00:00:00:77"});
@@ -155,11 +201,13 @@ TEST_P(Ipv4FrameSocketTest, RouterFragmentsAFrameForANarrowerLink) {
 }
 
 constexpr Family ipv4_family{"10.0.0.1", "10.0.0.2", "198.51.100.7", 24};
+constexpr Family ipv6_family{"fd00::1", "fd00::2", "2001:db8::7", 64};
 
 INSTANTIATE_TEST_SUITE_P(Families, Ipv4FrameSocketTest, testing::Values(ipv4_family),
                          [](const auto&) { return "Ipv4"; });
-INSTANTIATE_TEST_SUITE_P(Families, FrameSocketTest,
-                         testing::Values(ipv4_family, Family{"fd00::1", "fd00::2", "2001:db8::7", 64}),
+INSTANTIATE_TEST_SUITE_P(Families, FrameSocketTest, testing::Values(ipv4_family, ipv6_family),
+                         [](const auto& test) { return test.index == 0 ? "Ipv4" : "Ipv6"; });
+INSTANTIATE_TEST_SUITE_P(Families, FrameBatchTest, testing::Values(ipv4_family, ipv6_family),
                          [](const auto& test) { return test.index == 0 ? "Ipv4" : "Ipv6"; });
 
 }  // namespace

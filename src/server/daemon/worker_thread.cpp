@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include "net/bpf/bpf_frame_batch.h"
 #include "wire/channel_header.h"
 
 namespace stackbond {
@@ -18,10 +19,21 @@ constexpr size_t queue_capacity = 8192;
 // the trunks' heartbeats and the calls on time.
 constexpr Duration max_backlog_duration = 8ms;
 
-UdpSenderOptions get_tunnel_sender_options(const ServerOptions& options, FrameSocket* frame_socket) {
+UdpSenderOptions get_tunnel_sender_options(const ServerOptions& options, FrameSocket* frame_socket,
+                                           FrameBatch* frame_batch) {
   return {.max_segment_size = get_udp_payload_size(options.tunnel_address.address, options.fabric_mtu),
           .selector_offset = worker_selector_offset,
-          .frame_socket = frame_socket};
+          .frame_socket = frame_socket,
+          .frame_batch = frame_batch};
+}
+
+std::unique_ptr<FrameBatch> open_frame_batch() {
+  try {
+    return std::make_unique<BpfFrameBatch>();
+  } catch (const std::system_error& error) {
+    spdlog::warn("sending each datagram as its own message, which takes more CPU time: {}", error.what());
+    return nullptr;
+  }
 }
 
 }  // namespace
@@ -36,16 +48,14 @@ std::unique_ptr<FrameSocket> open_frame_socket(const ServerOptions& options) {
 }
 
 std::vector<WorkerSockets> open_worker_sockets(const ServerOptions& options) {
-  const UdpOptions tunnel_options{.local_address = options.tunnel_address,
-                                  .is_fragmentation_allowed = true,
-                                  .is_gro_enabled = true};
+  const UdpOptions tunnel_options{
+      .local_address = options.tunnel_address, .is_fragmentation_allowed = true, .is_gro_enabled = true};
   std::vector<WorkerSockets> result;
   for (UdpSocket& socket : open_steered_sockets(tunnel_options, options.worker_count, worker_selector_offset)) {
     result.push_back({.tunnel_socket = std::move(socket)});
   }
   for (const SocketAddress& address : options.published_addresses) {
-    auto sockets = open_steered_sockets({.local_address = address}, options.worker_count,
-                                        worker_selector_offset);
+    auto sockets = open_steered_sockets({.local_address = address}, options.worker_count, worker_selector_offset);
     for (size_t index = 0; index < sockets.size(); ++index) {
       result[index].site_sockets.push_back(std::move(sockets[index]));
     }
@@ -57,8 +67,10 @@ WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, 
                            ChannelQuota& channel_quota)
     : loop_(batch_interval, unbatched_iteration_count),
       frame_socket_(open_frame_socket(options)),
-      tunnel_endpoint_(WorkerEndpoint::Kind::tunnel, std::move(sockets.tunnel_socket), get_tunnel_sender_options(options, frame_socket_.get()),
-                       receiver_, std::bind_front(&WorkerThread::handle_tunnel_datagrams, this)),
+      frame_batch_(frame_socket_ ? open_frame_batch() : nullptr),
+      tunnel_endpoint_(WorkerEndpoint::Kind::tunnel, std::move(sockets.tunnel_socket),
+                       get_tunnel_sender_options(options, frame_socket_.get(), frame_batch_.get()), receiver_,
+                       std::bind_front(&WorkerThread::handle_tunnel_datagrams, this)),
       tunnel_steering_{worker_index, options.worker_count, worker_selector_offset},
       trunks_(loop_,
               {[this](StreamId id, ByteView data) { worker_.handle_stream_data(id, data, read_monotonic_clock()); },
@@ -84,8 +96,10 @@ WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, 
                    },
                .has_room_for_tcp_channel = std::bind_front(&TcpChannelTable::has_room, &tcp_channels_)}) {
   for (UdpSocket& socket : sockets.site_sockets) {
-    site_endpoints_.emplace_back(WorkerEndpoint::Kind::site, std::move(socket), UdpSenderOptions{.frame_socket = frame_socket_.get()}, receiver_,
-                                 std::bind_front(&WorkerThread::handle_site_datagrams, this));
+    site_endpoints_.emplace_back(
+        WorkerEndpoint::Kind::site, std::move(socket),
+        UdpSenderOptions{.frame_socket = frame_socket_.get(), .frame_batch = frame_batch_.get()}, receiver_,
+        std::bind_front(&WorkerThread::handle_site_datagrams, this));
   }
   add_descriptors();
   thread_ = std::thread(&WorkerThread::run, this, worker_index);

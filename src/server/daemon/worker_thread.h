@@ -52,6 +52,7 @@ class WorkerThread final : private DatagramSender {
   UdpReceiver receiver_;
   // Null if the UDP sockets send everything.
   std::unique_ptr<FrameSocket> frame_socket_;
+  std::unique_ptr<FrameBatch> frame_batch_;
   std::deque<WorkerEndpoint> site_endpoints_;
   WorkerEndpoint tunnel_endpoint_;
   SteeredSocket tunnel_steering_;
