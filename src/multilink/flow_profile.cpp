@@ -30,7 +30,8 @@ void FlowProfile::add_packet(const FlowIdentity& identity, size_t size, float ma
   is_light_ = mean_gap_ >= min_sparse_gap && size <= max_voice_packet_size;
   has_full_packet_ = has_full_packet_ || size >= min_full_packet_size;
   is_tcp_ = identity.is_tcp;
-  is_responsive_ = is_responsive_ || identity.is_tcp || identity.is_handshake;
+  // A packet of video can look like a handshake.
+  is_responsive_ = is_responsive_ || identity.is_tcp || (identity.is_handshake && !is_established());
   // A SYN in a tunnel is as small as the smallest packets of voice, and a stream of video has no such pause.
   has_inner_handshake_ = (is_first || gap >= min_sample_duration) && !is_responsive_ && identity.is_timed &&
                          size < 2 * min_voice_packet_size;

@@ -52,8 +52,8 @@ void FlowQueue::set_options(const LinkOptions& options) {
 void FlowQueue::set_flow_limits(const FlowLimits& limits, std::optional<uint32_t> rationed_rate) {
   flow_limits_ = limits;
   if (ration_.set_rate(rationed_rate)) distribute_batch();
-  if (ration_.is_active())
-    flow_limits_.max_real_time_rate = std::min(limits.max_real_time_rate, ration_.get_max_real_time_rate());
+  // No transfer loads a rationed channel, so its measured capacity may stay at that of a past slowdown.
+  if (ration_.is_active()) flow_limits_.max_real_time_rate = ration_.get_max_real_time_rate();
 }
 
 // The packets of one flow must never wait in two queues. A single queue is not split, so that a peer which alternates
@@ -357,13 +357,14 @@ void FlowQueue::run_maintenance(TimePoint now) {
   batch_.trim();
 }
 
-uint16_t FlowQueue::get_flow_key(const FlowIdentity& identity) {
-  return identity.is_unmatched_fragment
-             ? unmatched_fragment_key
-             : static_cast<uint16_t>(no_flow_key + 1 + identity.hash % (unmatched_fragment_key - 1));
+// Folding keeps a key's lowest bit, so no query or call shares a queue with TCP, which a ration may hold for good.
+uint32_t FlowQueue::get_flow_key(const FlowIdentity& identity) {
+  if (identity.is_unmatched_fragment) return unmatched_fragment_key;
+  return static_cast<uint32_t>(no_flow_key + 1 + identity.hash % (unmatched_fragment_key / 2) * 2 +
+                               (identity.is_tcp ? 1 : 0));
 }
 
-FlowQueue::FlowIndex FlowQueue::get_flow_index(uint16_t key) {
+FlowQueue::FlowIndex FlowQueue::get_flow_index(uint32_t key) {
   // Packets of different flows alternate at random, so a search with a branch per key would be mispredicted.
   FlowIndex end_index = 0;
   for (FlowIndex index = 0; index < first_key_count; ++index) end_index |= first_keys_[index] == key ? index + 1 : 0;
@@ -372,14 +373,14 @@ FlowQueue::FlowIndex FlowQueue::get_flow_index(uint16_t key) {
   return entry == flow_indexes_.end() ? add_flow(key) : entry->second;
 }
 
-const FlowQueue::Flow* FlowQueue::find_flow(uint16_t key) const {
+const FlowQueue::Flow* FlowQueue::find_flow(uint32_t key) const {
   if (const auto* const first = std::ranges::find(first_keys_, key); first != first_keys_.end())
     return &flows_[static_cast<size_t>(first - first_keys_.begin())];
   const auto entry = flow_indexes_.find(key);
   return entry == flow_indexes_.end() ? nullptr : &flows_[entry->second];
 }
 
-[[gnu::noinline]] FlowQueue::FlowIndex FlowQueue::add_flow(uint16_t key) {
+[[gnu::noinline]] FlowQueue::FlowIndex FlowQueue::add_flow(uint32_t key) {
   folds_keys_ = folds_keys_ || flow_indexes_.size() >= max_flow_count_with_own_keys;
   if (folds_keys_ && key != unmatched_fragment_key) {
     key = no_flow_key + 1 + (key - no_flow_key - 1) % max_flow_count_with_own_keys;

@@ -131,8 +131,8 @@ class FlowQueue {
  private:
   using FlowIndex = uint16_t;
 
-  static constexpr uint16_t no_flow_key = 0;
-  static constexpr uint16_t unmatched_fragment_key = UINT16_MAX;
+  static constexpr uint32_t no_flow_key = 0;
+  static constexpr uint32_t unmatched_fragment_key = UINT32_MAX;
   // Covers an IP datagram of 64 KiB.
   static constexpr uint8_t max_urgent_fragment_count = 64;
   static constexpr FlowIndex first_key_count = 8;
@@ -154,7 +154,7 @@ class FlowQueue {
     uint32_t preload_index = 0;
     uint32_t direct_bytes_before_preload_index = 0;
     int32_t deficit = 0;
-    uint16_t key = no_flow_key;
+    uint32_t key = no_flow_key;
     // The flow is in priority_flows_, new_flows_, old_flows_ or held_flows_.
     bool is_scheduled = false;
     QueueManager manager;
@@ -165,15 +165,15 @@ class FlowQueue {
   [[nodiscard]] bool has_priority(const Flow& flow) const {
     return discipline_ == QueueDiscipline::fair && flow.profile.has_priority();
   }
-  static uint16_t get_flow_key(const FlowIdentity& identity);
+  static uint32_t get_flow_key(const FlowIdentity& identity);
   void update_discipline();
   // Moves all packets to the only flow of QueueDiscipline::fifo, in the order of their arrival.
   void merge_flows();
-  FlowIndex get_flow_index(uint16_t key);
+  FlowIndex get_flow_index(uint32_t key);
   // Returns null if no flow has `key`.
-  [[nodiscard]] const Flow* find_flow(uint16_t key) const;
+  [[nodiscard]] const Flow* find_flow(uint32_t key) const;
   [[nodiscard]] std::optional<FlowIndex> find_call_flow() const;
-  FlowIndex add_flow(uint16_t key);
+  FlowIndex add_flow(uint32_t key);
   void start_flow(Flow& flow, const FlowIdentity& identity, ByteView packet, TimePoint now);
   // Puts the flow into priority_flows_, or else at the end of `list`.
   void schedule_flow(FlowIndex index, RingBuffer<FlowIndex>& list);
@@ -223,13 +223,13 @@ class FlowQueue {
   TransferRation ration_;
   BatchTimer batch_timer_;
   // The keys of the first flows. Only the others are in flow_indexes_.
-  std::array<uint16_t, first_key_count> first_keys_{};
+  std::array<uint32_t, first_key_count> first_keys_{};
   std::vector<Flow> flows_;
   TimePoint release_time_ = no_deadline;
 
   // Only a backlog, a new flow or the maintenance needs the remaining fields.
   FlowQueueListener& listener_;
-  absl::flat_hash_map<uint16_t, FlowIndex> flow_indexes_;
+  absl::flat_hash_map<uint32_t, FlowIndex> flow_indexes_;
   // In descending order, so that the first flows are reused first.
   std::vector<FlowIndex> free_flows_;
   // By FlowProfile::get_rank(). A flow that does not fit waits like a transfer.

@@ -22,9 +22,12 @@ bool is_ipv6(ByteView packet) { return packet.size() >= ipv6_header_size && pack
 bool is_handshake(uint8_t protocol, ByteView segment) {
   if (segment.size() < tcp_header_size) return false;
   if (protocol == tcp_protocol) return (segment[13] & 2) != 0;
-  // The long header (RFC 8999) with the version of RFC 9000 or RFC 9369.
+  // The long header (RFC 8999) with the version of RFC 9000 or RFC 9369. RTP never has the fixed bit. QUIC may omit it
+  // (RFC 9287), but pads its first datagram.
+  constexpr size_t min_initial_size = 8 + 1200;
   const uint32_t version = load_big_u32(&segment[9]);
-  return protocol == udp_protocol && (segment[8] & 0x80) != 0 && (version == 1 || version == 0x6b3343cf);
+  return protocol == udp_protocol && (version == 1 || version == 0x6b3343cf) && (segment[8] & 0x80) != 0 &&
+         ((segment[8] & 0x40) != 0 || segment.size() >= min_initial_size);
 }
 
 bool has_data(uint8_t protocol, ByteView segment) {

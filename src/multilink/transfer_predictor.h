@@ -15,13 +15,13 @@ class TransferPredictor {
   struct Entry {
     uint32_t address_hash = 0;
     // The key of the large flow in its FlowQueue.
-    uint16_t flow_key = 0;
+    uint32_t flow_key = 0;
     // Each prediction uses one. A download tool opens a few connections at once, and a page opens many.
     uint8_t remaining_count = 3;
     TimePoint expiry_time;
   };
 
-  void add_large_flow(uint32_t address_hash, uint16_t flow_key, TimePoint now) {
+  void add_large_flow(uint32_t address_hash, uint32_t flow_key, TimePoint now) {
     std::erase_if(entries_, [&](const Entry& entry) { return entry.address_hash == address_hash; });
     if (entries_.size() == max_entry_count) entries_.erase(entries_.begin());
     entries_.push_back({.address_hash = address_hash, .flow_key = flow_key, .expiry_time = now + lifetime});

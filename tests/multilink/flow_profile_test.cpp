@@ -81,6 +81,13 @@ TEST(FlowProfileTest, TcpAndQuicAreTransfersUnlessTheyAreMarked) {
   }
 }
 
+TEST(FlowProfileTest, AnEstablishedFlowStaysRealTimeAfterAPacketThatLooksLikeAHandshake) {
+  SteadySender sender;
+  ASSERT_TRUE(sender.send_for(6s).is_established());
+  sender.profile.add_packet({.is_handshake = true}, sender.size, sender.max_rate, sender.now);
+  EXPECT_GT(sender.send_for(1s).get_real_time_rate(), 0);
+}
+
 TEST(FlowProfileTest, ASenderInSlowStartIsNeverRealTime) {
   for (const Duration rtt : {10ms, 40ms, 100ms}) {
     for (SteadySender sender{.interval = rtt}; sender.packet_count < 1000; sender.packet_count *= 2)

@@ -71,6 +71,63 @@ class FlowQueueTest : public testing::Test, public FlowQueueListener {
   std::vector<uint8_t> dropped_ports;
 };
 
+// G.711 in RTP, with the sequence number 0 and a timestamp that begins with `timestamp_byte`.
+Bytes make_call_packet(uint8_t timestamp_byte) {
+  Bytes packet = make_packet(1, 200);
+  packet[9] = 17;
+  packet[28] = 0x80;
+  packet[32] = timestamp_byte;
+  return packet;
+}
+
+class CappedCallTest : public FlowQueueTest {
+ protected:
+  void SetUp() override { queue.set_flow_limits({.max_real_time_rate = 1e6}, /*rationed_rate=*/0); }
+
+  // Returns how many of the call's packets pass at once.
+  int send_call_packets(int count, uint8_t timestamp_byte = 5) {
+    int passed_count = 0;
+    for (; count > 0; --count) {
+      now += 20ms;
+      queue.enqueue(make_call_packet(timestamp_byte), now);
+      queue.release_held_flows(now);
+      while (const QueuedPacket packet = dequeue_packet()) passed_count += packet.enqueue_time == now ? 1 : 0;
+    }
+    return passed_count;
+  }
+};
+
+TEST_F(CappedCallTest, ACallPassesWhileTheMeasuredCapacityIsBelowItsRate) {
+  queue.set_flow_limits({.max_real_time_rate = 6400}, /*rationed_rate=*/0);
+  EXPECT_EQ(send_call_packets(500), 500);
+}
+
+TEST_F(CappedCallTest, AnRtpHeaderThatHasTheVersionOfQuicIsNoHandshake) {
+  send_call_packets(1, /*timestamp_byte=*/1);
+  EXPECT_EQ(send_call_packets(500), 500);
+}
+
+TEST_F(CappedCallTest, AConnectionWhoseHashAgreesIn16BitsLeavesTheCallAlone) {
+  const uint64_t call_hash = identify_flow(make_call_packet(5)).hash;
+  Bytes syn = make_packet(0, 60);
+  syn[33] = 2;
+  for (uint32_t ports = 0; identify_flow(syn).hash % 65534 != call_hash % 65534; ++ports)
+    boost::endian::store_big_u32(&syn[20], ports);
+  send_call_packets(200);
+  queue.enqueue(syn, now);
+  EXPECT_EQ(send_call_packets(500), 500);
+}
+
+TEST_F(CappedCallTest, ACallPassesThousandsOfWaitingConnections) {
+  Bytes syn = make_packet(0, 60);
+  syn[33] = 2;
+  for (uint32_t ports = 0; ports < 25'000; ++ports) {
+    boost::endian::store_big_u32(&syn[20], ports);
+    queue.enqueue(syn, now);
+  }
+  EXPECT_EQ(send_call_packets(100), 100);
+}
+
 TEST_F(FlowQueueTest, ServesANewFlowBeforeABacklog) {
   enqueue_packets(10, make_packet(1));
   for (int count = 0; count < 3; ++count) dequeue_port();

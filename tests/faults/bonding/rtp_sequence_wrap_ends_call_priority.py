@@ -6,11 +6,11 @@ The call's timestamps are those of its 36th minute if they start at 0, and so be
 """
 
 from fixture.capped_call import TRIGGER_INDEX, check_call, connect_capped_site
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 
 def check_promise():
     return check_call(connect_capped_site(), 2**16 - TRIGGER_INDEX, (2 if IS_CONTROL else 1) << 24)
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)
