@@ -2,7 +2,7 @@
 
 ## Problem
 
-At the peak, a gateway's receive interrupt took 18% of the deployment's time. The aim was half of that. **It is missed:** a slice gains 14%, and the peak an estimated 16%.
+At the peak, a gateway's receive interrupt took 18% of the deployment's time. The aim was half of that. **It is missed:** a slice gains 14%, and the peak about as much.
 
 A profile of a5bb3fb0 on the whole peak, with 15 sending threads on 32 vCPUs of an AMD EPYC of family 26, dilated 5 times and slightly overloaded, in ns per downstream packet:
 
@@ -44,6 +44,9 @@ interrupt. Each figure is the mean of three windows. Equal variants differed by 
 
 On so few CPUs the senders seldom contend. The steps that the rings replace took 545 ns at the peak, and their replacement takes 215 on the slice, so I estimate 330 ns there. The merge costs the thread 23 ns, and
 replaces a loop of 30.
+
+On a machine of family 25 that ran nothing else, the whole peak's interrupts took 29.6 CPU-seconds with 82f11e3b, about 31 with a5bb3fb0, and 25.6 with b12a8b24. That last figure is one run, in which the hypervisor
+withheld CPU time, and it includes other changes. Slices of the first and the last commit that ran at the same time gave 1.86 to 1.64 and 2.13 to 1.85.
 
 **Wrong guess:** I expected the slot's cache miss and the copy's to overlap, for 140 ns. Neither way of issuing them together gained anything, and I did not find out why.
 

@@ -17,8 +17,8 @@ constexpr size_t queue_byte_capacity = size_t{128} << 10;
 constexpr size_t queue_datagram_capacity = 1024;
 // UDP_MAX_SEGMENTS before Linux 6.9.
 constexpr size_t max_segment_count = 64;
-// Fewer frames do not repay the call of a FrameBatch.
-constexpr size_t min_batched_frame_count = 8;
+// Fewer frames do not repay the call of a FrameBatch (journal/send_cost.md).
+constexpr size_t min_batched_frame_count = 12;
 
 template <typename T>
 void append_control_value(msghdr& header, int level, int type, const T& value) {
