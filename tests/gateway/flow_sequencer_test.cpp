@@ -180,6 +180,19 @@ TEST(FlowSequencerTest, ReturnedPacketShowsThatThePredecessorHasNoTail) {
   EXPECT_THAT(harness.accepted[1], ElementsAre(1, 2, 3, 4, 5));
 }
 
+// The predecessor's packet has arrived first, over a faster path.
+TEST(FlowSequencerTest, PacketFromASlowerPathMayPrecedeWhatThePredecessorHasDelivered) {
+  SequencerHarness harness;
+  const SourceId peer = harness.sequencer.add_predecessor(sequencer_start);
+  const Bytes bytes = make_ip_packet(IpAddress::from_ipv4(1), IpAddress::from_ipv4(1));
+  const TimedPacket packet{BundleId{1}, bytes, sequencer_start - 50ms, sequencer_start - 30ms};
+  const uint64_t hash = harness.sequencer.assume_delivery(packet, sequencer_start).value();
+  harness.sequencer.add_packet(SourceId::core_port, packet);
+  harness.sequencer.set_delivery_time(hash, sequencer_start - 40ms);
+  harness.advance_to(sequencer_start + 1s, {peer});
+  EXPECT_THAT(harness.dropped, ElementsAre(1));
+}
+
 // An earlier release reports nothing.
 TEST(FlowSequencerTest, PacketFromBeforeAHandoverPassesOnlyAfterThePredecessorsReport) {
   SequencerHarness harness;

@@ -155,7 +155,7 @@ bool FlowSequencer::may_skip_list(const Flow& flow, SourceId source, const Timed
 }
 
 void FlowSequencer::pass_packet(Flow& flow, SourceId source, const TimedPacket& packet, bool follows_tail) {
-  if (source != predecessor_ && packet.latest_time < flow.delivery_time) return output_.drop_packet(packet);
+  if (source != predecessor_ && packet.earliest_time < flow.delivery_time) return output_.drop_packet(packet);
   if (source != flow.source && packet.earliest_time < (follows_tail ? flow.return_time : flow.passed.latest_time)) {
     flow.return_time = flow.passed.latest_time;
     return output_.drop_packet(packet);

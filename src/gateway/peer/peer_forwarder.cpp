@@ -107,10 +107,9 @@ void PeerForwarder::handle_record(const peer::Answer& answer) {
 void PeerForwarder::handle_record(const peer::FlowQuery& query) {
   if (!stream_) return;
   const FlowHistory& history = context_.forwarder.get_flow_history();
-  const Duration core_delay = std::min(context_.path.get_max_round_trip_time(), FlowSequencer::max_path_skew);
   peer::FlowTimes response;
   for (const uint64_t hash : query.flow_hashes)
-    response.times.push_back(peer::encode_time(std::max(history.get_time(hash) - core_delay, tenure_start_time_)));
+    response.times.push_back(peer::encode_time(std::max(history.get_time(hash), tenure_start_time_)));
   writer_.append_record(response, *stream_);
 }
 

@@ -150,7 +150,9 @@ void PeerReceiver::handle_record(Peer& peer, const peer::LinkFailure& failure) {
 
 void PeerReceiver::handle_record(Peer& peer, const peer::FlowTimes& response) {
   const std::vector<uint64_t> flow_hashes = std::exchange(peer.query.flow_hashes, {});
-  const Duration offset = peer.clock_offset.get_min_offset(context_.now) + peer.clock_offset.get_propagation_delay();
+  // Both bounds have widened equally since the handover.
+  const Duration offset =
+      (peer.clock_offset.get_min_offset(context_.now) + peer.clock_offset.get_max_offset(context_.now)) / 2;
   for (size_t index = 0; index < std::min(flow_hashes.size(), response.times.size()); ++index)
     sequencer_.set_delivery_time(flow_hashes[index], TimePoint(Duration(response.times[index]) + offset));
 }

@@ -113,7 +113,7 @@ struct FlowQuery {
 
 // The response to a FlowQuery. It precedes every Marker.
 struct FlowTimes {
-  // For each flow, the estimated time at which the core sent its last packet that a holder may have delivered.
+  // For each flow, an upper bound of the arrival time of its last packet that a holder may have delivered.
   std::vector<uint64_t> times;
   STACKBOND_FIELDS(times);
 };
