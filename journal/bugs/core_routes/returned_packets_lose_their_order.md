@@ -14,5 +14,6 @@ port for their flow's source.
 **Cost.** Two bytes per forwarded packet. Release 0.4.0 ignores them, and handovers from it keep the bug.
 
 **Not fixed.** Between zones, a route of under 100 ms can still cause a counted drop, because the clocks' offset is uncertain by the round trip.
+The reduced plan of seed 31593 has a route of 30 ms and delays that differ by 22 ms, which the guarantees exclude. It still reorders a flow that had paused with 2 of 100 seeds, so it is not stored.
 
-**Tests.** `FlowSequencerTest.ReturnedPacketShowsThatThePredecessorHasNoTail`, and the stored plans `forwarded_packet_returns_in_handover` and `flow_leaves_successor_during_handover`.
+**Tests.** `FlowSequencerTest.ReturnedPacketShowsThatThePredecessorHasNoTail`, and the stored plan `forwarded_packet_returns_in_handover`.
