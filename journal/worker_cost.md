@@ -3,7 +3,8 @@
 ## Problem
 
 A worker's logic took 1,890 ns per downstream packet against a bound of 400 ([batch_level.md](batch_level.md)). The lead was its 80 cache lines per packet, and the aim a fraction of them.
-**That aim is missed.** A worker is about 15% cheaper through the steps below, and most of that is one loop and the way that state is loaded, not the layout.
+**That aim is missed.** The steps below make a server about 15% cheaper than at a5bb3fb0, but only 7% cheaper than at 82f11e3b (4,157 to 3,874 ns, one pair). The difference is a regression that they undo:
+since 0248d3c6, a channel gets parity until 2,048 datagrams have shown it to be lossless, and parity was slow.
 
 ## Method
 
@@ -15,7 +16,7 @@ Unchanged parts differed by about 2% between such labs. Each comparison is one r
 
 | Change | Own gain, ns | Evidence |
 |---|---|---|
-| The XOR of parity with vector instructions. g++ 12 compiles `std::ranges::transform()` of two ranges to a loop over bytes. | About 600 of 7,060 | The whole peak's profile, without link-time optimization. The generator's agents had paid as much. |
+| The XOR of parity with vector instructions. g++ 12 compiles `std::ranges::transform()` of two ranges to a loop over bytes. | About 600 of 7,060. At 82f11e3b, which sent less parity, the loop took under 100. | The whole peak's profile, without link-time optimization. The generator's agents had paid as much. |
 | Payloads are prefetched into the L1 cache instead of L2 | 170 | The copy into the datagram fell from 279 to 109 to 123. |
 | The rest of a long batch does not count as a full channel, together with deeper prefetches of a batch and none for a batch that is not due | 85 to 140 | Parity fell from 0.0175 to 0.0081 datagrams per packet, and all sends from 0.184 to 0.170. |
 | A downstream packet touches one line of its bundle instead of four | 90 | One of them had no prefetch. |
@@ -29,8 +30,9 @@ That was 30% of all datagrams, and each parity datagram is larger than its burst
 
 ## Wrong guesses
 
+- I took the profile of a5bb3fb0 for that of the release, and so the parity's 600 ns for a gain over it. I built 82f11e3b for a comparison only at the end.
 - I took the stall at the first load of each payload for a late prefetch. Loading its first line six packets ahead changed nothing (292 to 286), and neither did issuing the prefetches before AES-GCM instead of before the
-  copy (279 to 259, and 131 against 123 with L1). Prefetches into L2 mostly did not arrive on this CPU. On family 25 they had been 2% better than L1, which was not measured again.
+  copy (279 to 259, and 131 against 123 with L1). Prefetches into L2 mostly did not arrive on this CPU, also with the first line in L1 (335 against 170). On family 25 they had been 2% better than L1, which was not measured again.
 - I expected misses to cost by the line. With prefetches a cold line takes 5 to 8 ns here, so 80 lines are 500 ns. A single prefetch of a bundle stalled for 50 ns, which I attribute to its address translation: a chain of loads
   that stays in L2 takes 5 ns per step within few pages, and 11 with a page each, although the guest has huge pages. So the host's pages seem to be small.
 
