@@ -18,6 +18,7 @@ decision. Every author, tester and review that the journal mentions is a languag
 - [An owner avoids its holder's host](owner_placement.md)
 - [Cells: few trunks for each thread, and samples of the servers](cells.md)
 - [Planned moves](planned_moves.md)
+- [What planned moves still lose, and why](moves_on_starved_hosts.md)
 - [The backlog of a new term](resent_backlog.md)
 - [Freeing an address](quarantine.md)
 - [Failover with slow ledger disks](slow_ledger_disks.md)
@@ -31,6 +32,7 @@ decision. Every author, tester and review that the journal mentions is a languag
 - [Two points of presence](two_points_of_presence.md)
 - [One key for each orphan](one_key_per_orphan.md)
 - [A zone loses power under 40,000 sites](zone_power_loss.md)
+- [What a mass failure waits for](mass_failover.md)
 
 ## Gateways and the core
 
@@ -122,6 +124,11 @@ decision. Every author, tester and review that the journal mentions is a languag
 - [GSO, GRO and steering to workers](udp_batching_and_steering.md)
 - [The gateway's cost per packet](gateway_speed.md)
 - [The gateway's cost with plain IP](gateway_cost.md)
+- [A worker's own code](worker_cost.md)
+- [Fewer trunk writes, and the gateway's cache misses](trunk_writes.md)
+- [A ring for each receiving CPU](cpu_rings.md)
+- [The kernel's cost of sends and tunnels](send_cost.md)
+- [The speed of 0.4.1 against 0.4.0](speed_of_0_4_1.md)
 - [The cost that does not depend on the traffic](idle_cost.md)
 - [The agent's CPU time](agent_cost.md)
 - [Draining after an overload](overload.md)
@@ -161,7 +168,7 @@ decision. Every author, tester and review that the journal mentions is a languag
 - [Zones on real processes](lab_zones.md)
 - [Running the whole peak in dilated time](time_dilation.md)
 - [Testing the upgrade from 0.4.0](upgrade_tests.md)
-- [Fault tests on a machine that withholds CPU time](withheld_cpu_time.md)
+- [Tests that fail by chance](withheld_cpu_time.md)
 
 ## Measurements, audits and reviews
 
