@@ -39,7 +39,8 @@ class UdpSocket {
   [[nodiscard]] const SocketAddress& get_local_address() const { return local_address_; }
   [[nodiscard]] bool has_per_datagram_address() const { return has_per_datagram_address_; }
   [[nodiscard]] bool is_fragmentation_allowed() const { return is_fragmentation_allowed_; }
-  // Makes a UdpReceiver set ReceivedDatagram::arrival_time. The kernel then reads its clock for every packet of the host.
+  // Makes a UdpReceiver set ReceivedDatagram::arrival_time. The kernel then reads its clock for every packet of the
+  // host.
   void enable_arrival_times() const;
   // Returns the number of datagrams that the kernel dropped because the receive buffer was full.
   [[nodiscard]] uint32_t get_receive_drop_count() const;

@@ -42,7 +42,8 @@ WorkerEndpoint::WorkerEndpoint(Kind kind, UdpSocket socket, const UdpSenderOptio
 void WorkerEndpoint::add_readers(EventLoop& loop) {
   loop.add_reader(ring_ ? ring_->get_descriptor() : socket_.get_descriptor(),
                   [this] { return read_lane(Lane::normal); });
-  if (has_urgent_lane()) loop.add_reader(ring_->get_descriptor(Lane::urgent), [this] { return read_lane(Lane::urgent); });
+  if (has_urgent_lane())
+    loop.add_reader(ring_->get_descriptor(Lane::urgent), [this] { return read_lane(Lane::urgent); });
 }
 
 void WorkerEndpoint::read_datagrams() {

@@ -28,7 +28,8 @@ class WorkerEndpoint {
   enum class Kind : uint8_t { site, tunnel };
 
   // Receives through a DatagramRing, if the process may load one. `receiver` must outlive the endpoint.
-  WorkerEndpoint(Kind kind, UdpSocket socket, const UdpSenderOptions& options, UdpReceiver& receiver, BatchHandler handle_batch);
+  WorkerEndpoint(Kind kind, UdpSocket socket, const UdpSenderOptions& options, UdpReceiver& receiver,
+                 BatchHandler handle_batch);
   WorkerEndpoint(const WorkerEndpoint&) = delete;
   WorkerEndpoint& operator=(const WorkerEndpoint&) = delete;
 
