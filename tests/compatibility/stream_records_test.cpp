@@ -202,17 +202,21 @@ TEST(StreamFormat, KeepsTheRecordsOfAForwarder) {
   using peer::ForwarderRecords;
   expect_stored_record<ForwarderRecords>("peer.marker",
                                          peer::Marker{.send_time = 1, .clock_offset = 2, .watermark = 3});
-  expect_stored_record<ForwarderRecords>("peer.packet", peer::ForwardedPacket{.bundle_id = stored_bundle,
-                                                                              .sender = {1, stored_incarnation},
-                                                                              .earliest_time = 2,
-                                                                              .latest_time = 3,
-                                                                              .is_stale = true,
-                                                                              .hop_count = 4,
-                                                                              .bytes = stored_bytes});
+  expect_grown_record<ForwarderRecords>("peer.packet",
+                                        peer::ForwardedPacket{.bundle_id = stored_bundle,
+                                                              .sender = {1, stored_incarnation},
+                                                              .earliest_time = 2,
+                                                              .latest_time = 3,
+                                                              .is_stale = true,
+                                                              .hop_count = 4,
+                                                              .bytes = stored_bytes},
+                                        sizeof(GatewayId));
   expect_stored_record<ForwarderRecords>("peer.probe", peer::ForwardedProbe{.token = 1, .number = 2});
   expect_stored_record<ForwarderRecords>("peer.link_failure", peer::LinkFailure{.start_time = 1});
   expect_stored_record<ForwarderRecords>("peer.end", peer::ForwardingEnd());
   expect_stored_record<peer::ReceiverRecords>("peer.answer", peer::Answer{.send_time = 1});
+  expect_stored_record<peer::ReceiverRecords>("peer.flow_query", peer::FlowQuery{.flow_hashes = {1, 2}});
+  expect_stored_record<ForwarderRecords>("peer.flow_times", peer::FlowTimes{.times = {3, 4}});
 }
 
 // The ledger stores these bytes too.
