@@ -32,7 +32,7 @@ That was 30% of all datagrams, and each parity datagram is larger than its burst
 
 - I took the profile of a5bb3fb0 for that of the release, and so the parity's 600 ns for a gain over it. I built 82f11e3b for a comparison only at the end.
 - I took the stall at the first load of each payload for a late prefetch. Loading its first line six packets ahead changed nothing (292 to 286), and neither did issuing the prefetches before AES-GCM instead of before the
-  copy (279 to 259, and 131 against 123 with L1). Prefetches into L2 mostly did not arrive on this CPU, also with the first line in L1 (335 against 170). On family 25 they had been 2% better than L1, which was not measured again.
+  copy (279 to 259, and 131 against 123 with L1). Prefetches into L2 mostly did not arrive on this CPU, also with the first line in L1 (335 against 170). On family 25 the two now give the same (1.165 and 1.166 Gbit per CPU-second), so that gain belongs to family 26.
 - I expected misses to cost by the line. With prefetches a cold line takes 5 to 8 ns here, so 80 lines are 500 ns. A single prefetch of a bundle stalled for 50 ns, which I attribute to its address translation: a chain of loads
   that stays in L2 takes 5 ns per step within few pages, and 11 with a page each, although the guest has huge pages. So the host's pages seem to be small.
 
