@@ -36,6 +36,14 @@ That was 30% of all datagrams, and each parity datagram is larger than its burst
 - I expected misses to cost by the line. With prefetches a cold line takes 5 to 8 ns here, so 80 lines are 500 ns. A single prefetch of a bundle stalled for 50 ns, which I attribute to its address translation: a chain of loads
   that stays in L2 takes 5 ns per step within few pages, and 11 with a page each, although the guest has huge pages. So the host's pages seem to be small.
 
+## On family 25
+
+Three such runs on an idle machine of that family had 82f11e3b, 067c705f, and the latter without the changes of prefetching side by side. The servers took 5,133 to 5,300, 5,006 to 5,204 and 5,044 to 5,238 ns.
+So they gain only 2% there, and the prefetching under 1%.
+
+AES-GCM takes 24% of a server there, against 10% on family 26. The profile shows intel-ipsec-mb 1.3 in its `avx_gen4` code, and in `vaes_avx512` on family 26. A library with VAES on 256 bits
+might save 8% of the deployment's time on such CPUs (estimated from half of that cost). It was not tried, because Debian 12 has only that version.
+
 ## What stands in the way
 
 The whole peak on that machine, dilated 9 times beside other work, had 4,500 ns per packet in a worker: 2,100 in the kernel, 450 in AES-GCM, 150 in copies and 1,790 in logic, of which 310 are waits in prefetches.
